@@ -7,7 +7,7 @@ platforms=("${@:2}")
 ((${#platforms[@]})) || platforms=(linux/amd64 linux/arm64)
 cd "$(dirname "$0")/.."
 
-version=$(git describe --tags --match 'v[0-9]*' --always --dirty)
+version=$(go run -buildvcs=true ./cmd/lockstep --version | cut -d ' ' -f 2)
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 mkdir -p "$out"
@@ -16,7 +16,7 @@ for platform in "${platforms[@]}"; do
 	export CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/}
 	name=lockstep-$version-$GOOS-$GOARCH
 	mkdir "$stage/$name"
-	go build -trimpath -ldflags "-X lockstep/internal/base/monitor.release=$version" -o "$stage/$name/lockstep" ./cmd/lockstep
+	go build -trimpath -buildvcs=true -o "$stage/$name/lockstep" ./cmd/lockstep
 	git ls-files -z README.md CHANGELOG.md LICENSE deploy docs scenarios ':!:deploy/release.sh' | xargs -0 cp --parents -t "$stage/$name"
 	# The journal and the code stay in the repository, so a link to them becomes its text.
 	find "$stage/$name" -name '*.md' -exec sed -i -E 's#\[([^][]*)\]\((\.\./)*(journal|internal|cmd|test|audit|bench|experiments|DEVELOPERS\.md|deploy/release\.sh)[^)]*\)#\1#g' {} +

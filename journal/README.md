@@ -80,6 +80,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [store-ceiling](store-ceiling.md) | Flat out, parsing waits for the core's lock. A small cluster pays a fixed cost for the control log, whose idle leader now repeats itself less. | |
 | [stores-on-a-host](stores-on-a-host.md) | A large host runs one store process for every two cores. They divide its room, and pairing them across sites gained nothing. | |
 | [format-version-5](format-version-5.md) | One new version for every fact that is now recorded | |
+| [oldest-peer](oldest-peer.md) | Only the last release runs beside this one, and older clusters stop all their nodes together | |
 
 ## Sources and encoders
 
@@ -163,6 +164,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [scale-on-one-machine](scale-on-one-machine.md) | The first release ran 4,000 channels on one machine within 1.2 times the cost of one at 400, in two runs of three. | |
 | [homes](homes.md) | Two packagers of a region follow a channel, and the rest are guests. Each byte enters once, not 2 to 8.6 times. The aim for processor time was missed. | Spooling every fetched segment, and its processor figures, by packager-wakings |
 | [packager-wakings](packager-wakings.md) | Reused buffers, a spool for only what the cache drops, and timers on one beat. Packagers take 0.44 to 0.96 of the first release's time; the aim was half. | |
+| [work-that-grows-with-the-cluster](work-that-grows-with-the-cluster.md) | Health probes, changes of plan and idle links each cost less. A store's lock fills mainly when its holder waits for a processor. | |
 | [one-object-for-a-span](one-object-for-a-span.md) | It would save 1 to 7% of a packager and not play, so it was not built. Smaller changes gain about a tenth, and up to half of the memory; the aim was 0.65. | |
 | [aged-archives](aged-archives.md) | Listing an old archive in S3 cost a packager 0.2 cores, and now costs 0.02. The mix gained a few percent; the aim was half. The archive's format stays. | |
 | [serving-cost](serving-cost.md) | Few workers run the event loops, which doubles playlists for each core on a large machine. A row is one fetch. The aims for a packager's processor time were missed. | |
@@ -198,6 +200,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [running-locally](running-locally.md) | Local clusters are real processes, and `up` formats only when everything is empty. | |
 | [naming-channels](naming-channels.md) | A series names a channel only while it is in trouble, ten at most. The entry also has `check`'s unfed channels and the access log. | |
 | [where-libraries-differ](where-libraries-differ.md) | Raft's heartbeats, Canonical XML, a role's keys, parameter sets and name servers | |
+| [release-numbers](release-numbers.md) | Version numbers, a short changelog, and where players begin with `start=` |
 
 ## Testing
 
@@ -207,7 +210,8 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [judge](judge.md) | Observers record, and a judge with its own arithmetic gives the verdict afterwards. | |
 | [drills-at-10000](drills-at-10000.md) | Every machine works from one timetable, which also fixes the channels that come and go. What limited the source and the judge. | |
 | [friday-night](friday-night.md) | The runs of 3,000 and 10,000 channels, and what they broke. | |
-| [groups-on-separate-machines](groups-on-separate-machines.md) | One group and five on rented machines, whose hosts steal time. | |
+| [groups-on-separate-machines](groups-on-separate-machines.md) | One group, five and twenty on rented machines, whose hosts steal time. | |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of a slot at full size, beside the limit. The tail is stores whose one lock is full. | |
 | [drills](drills.md) | Faults of links come from TCP relays, so a drill needs no root and no hooks in the product. | |
 | [separate-machines](separate-machines.md) | Runs on virtual machines with power loss and partitions, the failed ones included. | |
 | [audits](audits.md) | A model that has read no source audits each release with its own checker. The entry lists what that found, and how the checker changed. | |
@@ -216,7 +220,9 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [first-release-figures](first-release-figures.md) | What the first release measured against the baseline, at 4,000 channels and in ingest, with matching encoders. | |
 | [layout-and-words](layout-and-words.md) | No two folders import each other, and coined words gave way to the ordinary ones. The entry has the table, for reading older entries. | |
 | [store-in-parts](store-in-parts.md) | The store is layers of parts that own their state, under a root of 28 files where there were 97. The entry says what stayed there, and what the split costs. | |
+| [one-way-each](one-way-each.md) | "Spare", "hold" and "witness" have one meaning each in the store. Its four large mechanisms were not merged, and a store of 21,000 lines was missed. | |
 | [mending](mending.md) | The leader assigns a failed node's channels to others of its site, on the word of more than itself. A site's stores share one least pace of repairs. | |
+| [overworked-stores](overworked-stores.md) | A store whose one lock is nearly always taken sheds channels to those that have time, and its encoder no longer adds to its work. | |
 | [slow-machines](slow-machines.md) | Each node samples how long it waits to run. A slow store or encoder gives up all its channels to much quicker ones, with notice, also while a site is away. | |
 | [uploads-follow-voters](uploads-follow-voters.md) | Stores state who votes, and the encoders of Lockstep upload there, however late a move is. | |
 | [runs](runs.md) | An encoder names its run, so a store need not guess whose chunk it has. A copy that was joined on trust ranks last. | |
@@ -230,6 +236,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [hlsjs-stall-after-a-switch](hlsjs-stall-after-a-switch.md) | A freeze of 3.7 s with parts is hls.js's own, and a setting avoids it. | |
 | [outside-parsers](outside-parsers.md) | The audit reads segments with mp4ff, and colours are read with mediacommon. | |
 | [promises-compared](promises-compared.md) | Each promise, judge and fault test that was loosened: what has been restored, and why the rest has not. | |
+| [everything-run-again](everything-run-again.md) | The known reproductions, the drills and fresh seeds on one commit, with each failure and its cause. | |
 | [seen-and-not-traced](seen-and-not-traced.md) | A lasting pause and some gaps were each seen once. | |
 | [receipts-for-the-judge](receipts-for-the-judge.md) | The judge excuses frames that the network lost, and none that an encoder did. | |
 | [spread-epochs](spread-epochs.md) | New channels are dealt one of eight epochs, so that they do not queue for one instant. | |
@@ -237,3 +244,5 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [cheaper-rig](cheaper-rig.md) | The drill's own cost fell by a fifth, not to a third. 3,000 channels do not fit on 32 cores. What a site's return costs. | |
 | [starved-stand-ins](starved-stand-ins.md) | The gaps of an overloaded start were datagrams that stand-in encoders dropped. They now read without the node's lock, and the judge is told of any drop. | |
 | [the-mix-measured](the-mix-measured.md) | With every change together, spread epochs nearly halve the lag and memory is a third. Processor time has fallen by 7 to 15%. | |
+| [earlier-figures](earlier-figures.md) | The figures of earlier builds, with their methods and targets, as the manual gave them. | |
+| [the-last-figures](the-last-figures.md) | Every run behind the manual's figures. The p99.9 through a loss is under 0.4 of the first baseline's, and the targets for processor time, one epoch and a pause are missed. | |

@@ -87,7 +87,7 @@ These were stated later. A second model has checked them: both hold for some bou
 
 ## Cost
 
-[The manual](../docs/performance.md#evidence) has the figures. For processor time, two clusters ran side by side on the same four cores of a very busy machine, one built without the measuring. The columns are ticks of the three
+[Earlier figures](earlier-figures.md#evidence) has them. For processor time, two clusters ran side by side on the same four cores of a very busy machine, one built without the measuring. The columns are ticks of the three
 encoders and their ffmpegs in 30 s, and the median lag of 15 slots. Each encoder also made one small synthetic channel.
 
 | Run | Ticks with, without | Lag with, without |

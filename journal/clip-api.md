@@ -24,7 +24,7 @@ The origin refuses a segment that is taken down, but a clip reads eight slots ah
 
 ## Measured
 
-[performance.md](../docs/performance.md#clips) has the table. Alone, a highlight is ready 89 ms after its last slot. All of a packager's clips share 250 MB/s of reads, so beside 14 others that never rest it takes 2.6 s,
+[earlier-figures.md](earlier-figures.md#clips) has the table. Alone, a highlight is ready 89 ms after its last slot. All of a packager's clips share 250 MB/s of reads, so beside 14 others that never rest it takes 2.6 s,
 and misses the target. The rate was kept, since live comes first: its median lag went from 108 to 111 ms. That was with one channel, and a packager at its limit of viewers was not tried.
 
 ## Left

@@ -55,7 +55,7 @@ Once the short segment is listed, its tail needs a home whatever comes next.
 | The second option, only where the format changes | Chosen for that case, since the slate would otherwise replace a whole slot. It looks back two slots, so a live playlist is two segments shorter than the cluster's window. |
 
 Every media sequence number is now on time. The tail's pictures still come with the next slot, unless the channel has parts. Only a running count could list them sooner, since any two pieces that share a number wait for the later.
-A segment has the key of the slot in which it starts, so after a splice a key can open one slot more than on other outputs. [That is an open bug](bugs/splice-shares-a-segment.md).
+A segment has the key of the slot in which it starts, so a new key counts as a new format does. [What is left is an open bug](bugs/splice-shares-a-segment.md).
 
 **With parts,** a cut must not depend on later parts, and a joined row does: one lost part makes it a gap. So playlists find cuts in the rows of parts, also in recordings, and the first part with a splice decides.
 
@@ -86,7 +86,7 @@ They met an early return, a cancel, a break of 0.9 s, a blackout across two brea
 
 A later reading, of cuts that are listed at once, found three more faults. All are fixed.
 
-- **Every key opened a slot past its rotation,** with or without a break, since any name that joined two slots was served. A protected track now serves one only where a playlist joins them.
+- **Every key opened a slot past its rotation,** with or without a break, since any name that joined two slots was served. Such a name now has the slate for a slot with another key.
 - **A slate was not flagged** in the second slot after a splice, if the first had another format and the second was lost or changed format again.
 - **hls.js [could skip an interstitial](bugs/hlsjs-skips-an-interstitial.md).**
 

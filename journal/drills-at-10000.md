@@ -68,3 +68,8 @@ In a profile of those seconds, packagers spent 16% on taking in changes of plan 
 The other is 13 s after the loss, when the new voters take their copies: 1,168 in the last run.
 
 The steps for separate machines were tried with 15 `host` processes and two shards on one machine, with 60 channels and a pause in place of the cut. There was no bad slot.
+
+## A late shard excused every channel
+
+A second reading of the source's shards, by a model, found that the judge took one shard's holdup for the whole source's. A gap of any channel at that time was then excused. A holdup now names the channels that its shard feeds at that site.
+Runs with shards before this fix may have counted an avoidable gap among their `source_gaps`. A shard that stops still leaves every channel in doubt, as a lone source does.

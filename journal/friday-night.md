@@ -24,7 +24,7 @@ Profiles of the second run had 8% of each node in changes of plan, since every c
 
 ## The whole target
 
-[The manual](../docs/performance.md#friday-night) has the figures. There were 20 groups, each with two stores at a site.
+[The earlier figures](earlier-figures.md#friday-night) have them. There were 20 groups, each with two stores at a site.
 
 **Run 1,** seed 2569818102, had no silent site, because we missed the moment. Each site's first store was its control member, and its machine was about 80% busy, against 30 to 50% for the rest.
 Stores with about as many channels as those went unanswered for 3 s at a time. Some creations reached the log too late for their start and were refused.

@@ -58,7 +58,7 @@ The host of `brennan-point-store-3`, in group 3, had 40 to 69% of its time stole
    In the one run that we traced, it became a sender again 6, 10 and 16 s after the routes had left it. Its copy was then slow to cross, it began a ballot for that copy, and it ejected the sound receiver.
    The real stores left no such trace, so it is not shown that they did the same.
 
-[The rule for slow nodes](slow-machines.md) has since been replaced, and routes are unchanged. A threshold near 10% for stores would have told this one from the other 29. Packagers need their own, since healthy ones read up to 27% with their ticks' lateness.
+[The rule for slow nodes](slow-machines.md) has since been replaced, and [routes stay off longer stalls](overworked-stores.md#routes-and-a-store-that-stalls). A threshold near 10% for stores would have told this one from the other 29. Packagers need their own, since healthy ones read up to 27% with their ticks' lateness.
 It must be tried on a crowded machine too, where healthy nodes have read 16 to 34%. Routes could also keep off a store for as long as it says that it is overloaded and the other two do not.
 
 ### A proxy's cost was in questions, and not in rows
@@ -105,6 +105,69 @@ The table counts the channels of the cluster file whose slot was listed over 3 s
 1. **Store 10's host lost half its time,** while its vote was needed. Most of its channels were on time again 24 s after the move, with Ashford still away. The host's spell ended at about 130 s, so the move's share in that is not known.
    About 60 stayed late until Ashford returned, which was not traced. Nothing here speaks for keeping channels on a slow store while a site is away, so that rule is unchanged.
 2. **`brennan-point-store-6` could not keep up with its own work.** Its machine took about 1.7 times its neighbours' processor time from the start, for no more channels. Earlier moves took it from 230 channels to 320.
-   After the cut the machine stayed 80% busy, with little stolen. Uploads from the encoder beside it timed out, and so did requests for its status. It was never found slow: [an open bug](bugs/overworked-store-keeps-its-channels.md).
+   After the cut the machine stayed 80% busy, with little stolen. Uploads from the encoder beside it timed out, and so did requests for its status. It was never found slow: [its lock was full](overworked-stores.md).
    No profile was taken, so what it spent its time on is not known. The records do not name a channel's store: the link is by group and time.
 3. **`ashford-store-1` [crashed](bugs/dropped-channel-crashes-a-store.md) at 170 s,** and its channels were reassigned at 192 s. It too is in group 1, which is probably why that group stayed late after the heal. That is fixed.
+
+## The question for twenty groups
+
+Five groups cost more each than one, and their tail came from single machines. Twenty have four times as many machines that can be slow, a control log with 10,000 channels, and regions of 40 packagers. No smaller cluster has those.
+
+1. Where does a slot's time go at full size, and why are the last slots last? One run of `9b6c3242` answers that, before anything is changed for it.
+2. Do the 19,101 avoidable gaps of the last release come back, now that the stand-in encoders' sockets do not overflow and every machine counts its dropped datagrams?
+3. On the final design, is there a bad slot with each site lost once, and once with a common epoch?
+
+## Twenty groups
+
+Each run is the whole of `scenarios/friday-night.yaml`, with the links, tunnels and mock archive of [the smaller runs](#the-runs). There are 120 machines of 4 virtual cores for stores and their encoders, three for the control members, and 80 of 8 cores with two packagers each. Eight observers watch.
+
+### One source cannot feed them
+
+The first run, of `9b6c3242` with seed 101028822, says nothing of the product's lag. Its one source sent 45 to 100 MB a second, was 500 ms late from the start, and its machine dropped 988,005 packets. From 30 to 120 s no sampled slot was listed with media.
+Two observers started too late, so there is no whole verdict. The first one alone counted 1,812 avoidable gaps.
+
+The source now runs in [shards](../docs/drills.md#separate-machines), each for a fifth of the encoders. In the next run no source dropped a packet, and there were 3 avoidable gaps in 1.4 million slots, though stores were far more overloaded than in the last release's runs.
+A late shard then excused the gaps of every channel. That is fixed, and the judge had excused none in these runs.
+The 19,101 gaps of that release came while its single source was behind, on the same kind of machine. That and this pair of runs are the evidence that **they were the rig's.** Those slots themselves can no longer be examined.
+
+The ruined run did show a cost in the product. Every late channel's source time went into the plan, 500 at a time, and the members spent 60 to 70% of 2.5 cores encoding and sending the same records to each of dozens of nodes. Bookings waited 27 s, and 713 were refused.
+A member now encodes a record once. That takes `BenchmarkChanges` from 13.4–15.8 ms to 2.8–3.6 ms, on a busy machine. No booking was refused in the next run, but its source was on time too.
+`lockstep load` every 20 s took a fifth of the leader's time in that run, because it parses the channels of every store that has been emptied. That is not fixed.
+
+The mock archive told every machine of a region of every object, and took 96 cores. It now tells one, and takes about 40.
+
+### The question before the last runs
+
+[The next run](where-the-time-goes.md) was lost to stores whose lock was full. Its machines of 4 cores ran one store each, where [the manual](../docs/scale.md#large-hosts) asks for two.
+Five groups are enough to ask whether two a machine halve the lock's busy time under real stolen time, and at what cost.
+
+Both runs are of `21a286ef`, which [sheds channels by the lock's busy time](bugs/overworked-store-keeps-its-channels.md), on the same 57 machines. Ashford was cut off. The median machine lost 5% of its time to its host. **Neither had a bad slot.**
+
+| Stores on a machine; seed | No fault: p99.9 / worst, ms | Site lost | 30 s from its return | Lock busy with the site away, %: median; 90% | Cores of stores; packagers |
+|---|---|---|---|---|---|
+| Two; 789354278 | 389 / 572 | 691 / 1,276 | 620 / 929 | 15; 27 | 26; 22 |
+| One; 712840861 | 422 / 602 | 419 / 1,398 | 797 / 1,515 | 17; 23 | 18; 21 |
+
+Our guess was wrong. Half as many channels left a lock as busy, since the time for which it is held includes waiting for a core, and the second store adds to that. So the last runs keep one store on each machine.
+
+### The last runs
+
+Four runs of `058e4844` followed each other on one set of machines. [The manual](../docs/performance.md#friday-night) has their figures, and [another entry](where-the-time-goes.md#the-second-table-058e4844) the phases.
+The seeds were 873998181, 873656641, 498742560 and 567447024. No socket dropped a datagram, but the machines' devices dropped 51,311, 1,433, 1,875 and 9,056 packets. The judge excused no gap for the source.
+The run of `e02d4419` before them had 133,749 bad slots, on machines that lost somewhat more time to their hosts. Sixteen of those were reported as unsaved, in the second in which the rig stopped the stores; it now stops them later.
+
+1. **Bookings.** Until 80 to 100 s, the members sent about 200 MB a second of channels' records, and the leader took 2.2 to 2.6 cores, two thirds of it for that. Afterwards, 17 changes a second needed 2 to 20 MB. Bookings waited up to 18 s, past their start.
+   At a cluster's start, the leader proposed one claim of a region's archive for each packager that it had heard, and each claim makes every store and packager fetch its whole share. That would be up to 160 claims of 280 MB each, which fits.
+   We saw the repeated claims and the whole shares in a small cluster, but the large one's log was not kept. An archive is now claimed once. Any true claim, or change of a region's retention, still sends every share once.
+2. **The third run.** Its members also lost 25 to 55% of their time to their hosts, and the lead changed twice. The store that died at 70 s was mended at 106 s, just after Coralline was cut off. Its channels then had one voter, and stood still.
+   After the return, the other stores of that group had their locks 70 to 90% busy until the end. Shedding moved hundreds of channels, but too late to help.
+3. **Other late slots** were mostly at a few stores with a full lock or a slow host, in the seconds before their channels left. The second run's five were at the return.
+4. **The one avoidable gap** was in the dead store's group, in a slot that ended 3 s before Coralline was cut off. It is not traced further. Nor are the three of `e02d4419`, though one came as its channel changed encoder.
+
+### The question for the claims
+
+In the last runs the members sent 200 MB a second for their first two minutes, and bookings were refused. A small cluster shows that each packager's word makes a claim of its own, and that each claim makes every node fetch its whole share.
+Is that all of it? Only the full count of nodes can say, but it needs no media: the same plan with nothing on air, on machines of one core, before and after.
+
+The comparison failed: its output was cut short, and the machines were given back before that was seen. What is left is the run with the fix, from 30 s on. The other two members took 0.4 to 1.3 cores until 70 s and then 0.2 to 0.3, and the leader took 0.6 to 1.8 throughout.
+So **the fix's gain is not measured,** and something else may load the members at a start.

@@ -42,7 +42,7 @@ ffmpeg pushed numbered pictures by RTMP to `lockstep up` on a busy machine, one 
 ## What is left
 
 - [A copied sender that keeps reconnecting within a segment](bugs/copied-reconnects-add-up.md) loses segments.
-- [Some pushes that are replaced before they have an anchor](bugs/push-replaced-before-its-anchor.md) are not aired.
+- [Pushes that wait for an anchor](bugs/push-replaced-before-its-anchor.md) can lose pictures if they are many, or are moved far.
 - If the size changes at the reconnect and a track has a `preset`, the absence ends with one frame of the old push's last keyframe.
 
 ## A second reading
@@ -90,7 +90,7 @@ And the last piece on disk is not always the push's last, so padding after it re
 
 ## Pushes that wait together
 
-Only the last option was built.
+Only the last option was built at first. [The third](#an-anchor-for-each-push) has since replaced it.
 
 | Option | Verdict |
 |---|---|
@@ -116,3 +116,64 @@ Before those fixes, on a cluster with two stores stopped for 26 s, two channels 
 After them, two such runs had a blackout's start at and within a waiting push. The first lost nothing. The second left out just the 60 pictures of the segment before the blackout.
 
 Recording a push's own first slot in its labels mended only some of the restarts that are left, and was dropped.
+
+## An anchor for each push
+
+**Problem.** Six forms of loss were left, and five had one cause: a waiting push had no place of its own. It got whole segments out of the newest one's anchor, so room had to be made, absences were dropped, and only memory knew where the newest began.
+
+| Option | Verdict |
+|---|---|
+| Each site places a waiting push by its own clock | Sites would differ by a frame, or by a segment if they rounded. Not built. |
+| Pack the pushes end to end, with no padding | It needs no room, but they still air far from when they came. Not built. |
+| **List them in the join, and decide an anchor for each** | Chosen. A decision already has a list of anchors, so no stored format changes. Two messages grow at their ends. |
+
+Each is joined to the one before by the rule that places any push. Their series count up to the newest's, which tells an encoder which is whose.
+A decision has one anchor for a slot, so a push that lies within the next one's first slot ends where that begins. Runs that are still held go on with such pushes from the delay line.
+
+Deleted are the making of room, the first slot that only memory had, the exceptions for a backup and for a held segment, and the limit of two anchors to a run.
+
+**What went wrong.** A seeded test of reconnects and restarts failed in 26 of its first 90 histories. Most causes were older faults, which whole segments had hidden:
+
+- A replay could start from a keyframe of a brief push before, whose timestamps were the same. It did not join in a segment of which it made only the first parts.
+- It could start before its slots were in a closed piece, and live runs could pad a first segment that it was still to make.
+- An encoder that no store had answered took a brief push and the next for one.
+- A push could take the anchor that had just been decided for the one before. The first guard went by a time that the decision itself could move.
+
+Three more showed only with real ffmpeg or a real gateway. With B-frames, a push's last pictures can be in a slot that its decode times never reach. A push's tables can be a piece by themselves. And the first fix above took away the keyframe from which a copied track's last segment is encoded.
+
+**Measured,** with ffmpeg pushing numbered pictures by RTMP, on a machine that was many times overloaded. Two stores were stopped for 26 s. Each cell is one run.
+
+| Channel | Pushes | Pictures lost before those three fixes | After |
+|---|---|---|---|
+| Encoded | 6, with absences of up to 6 s | 3 of 901 | 0 |
+| With a backup that nobody pushes to | The same | 3 | 0 |
+| Encrypted, with parts and a blackout | The same | 0 | 0 |
+| Copied | The same | 52 | 0 |
+| Encoded, with and without parts | 8 in a row, four of 5 to 10 pictures | Not run | 0 of 643 each |
+
+Of 500 further histories, six failed. Three were faults and are fixed, and two are [marked](bugs/push-replaced-before-its-anchor.md). In the sixth the fake ffmpeg was still catching up as the test ended, so replays had not finished.
+
+### A second reading of those anchors
+
+A model that wrote none of this swept the time of a reconnect frame by frame, added restarts of single encoders to the seeded histories, and compared all three sites' copies. It found four faults. The first three came with these anchors.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A voter knew a series for an earlier push's only if that had been placed while it was sent. And a push on disk stated no join. | A copied push that came up to 2 s later took the same anchor. It lost its first segment, or one site aired a segment twice. That was 51 of 164 histories in the sweep, and is now none. | The voter notes each series that it has given. The join is stated as the push on disk is placed. |
+| The voters took the longest list of waiting pushes, even from a site that had only missed an anchor. | That site aired the push again, in 9 of 300 histories. It is now 1 of 1,200, which is [marked](bugs/push-replaced-before-its-anchor.md). | A join names the last series that its encoder used, and the list of the newest counts. The answer tells a site how many of its own to pass over. |
+| A replay's sound began in an earlier push, and filled the first part under that push's anchor. | Stores withheld the pictures beside it, and with parts the whole segment was a gap. It was not in files. | A replay's runs go on with each push before their first slot. |
+| A push that was put in a padded segment counted as made. | It was not in files. | Its pieces are kept. |
+
+The third showed only with real ffmpeg, since the fake's parts were 2 s long and its sound was slow. Eight quick pushes of about 640 pictures went to channels with half-second parts while two stores were stopped.
+Before that fix, 9 of 11 such channels lost 39 to 287 pictures. The worst was probably due to a first fix of the second fault, which dropped the whole list if a better informed site had yet to ask. After it, four of four lost none.
+
+**On real processes,** three channels got eight pushes each: one copied, and one encrypted with parts and a blackout. All encoders restarted in the third push, and the receiving site was killed in the sixth.
+Those two lacked the last 3 to 7 pictures that ffmpeg had counted as sent, and the others were whole. With two stores stopped instead, five channels lost none. After a restart, a last segment may be a late copy, which clips get once its span is archived.
+
+**Wrong guesses.** Taking the shortest list would lose the pushes that only the gateway's site has had. The third fault was first taken for a store that gave up on a slot which was owed.
+
+**The seeded test.** CI plays its first six seeds, and draws none. Its fake meter barely kept up with sound, so in seed 703 replays rightly waited past the test's end. The meter is now quick for the last 18 s, and the assertions are as before.
+Of the first 1,000 seeds, 563 and 836 fail by the open bug: one as the hold ends, and one by a correction of drift. Of 300 more, two fail in those ways after a restart, as they did before these fixes.
+
+**A lost goodbye.** `TestAnAmateursStreamAirs` once lacked the last 41 pictures of its poor uplink. SRT says that it closes in a single packet, and that path loses one in fifty.
+With that packet dropped on purpose, the gateway ended the push 5 s later, the last segment was a gap, and a clip had all 100 pictures. A silent sender cannot be told from one that is held up, so the manual now says this, and the test's path spares that packet.

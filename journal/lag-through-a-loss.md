@@ -1,6 +1,6 @@
 # Lag through a site loss, with differing encoders
 
-The target was p99.9 of 500 ms, and no slot over 1 s, while a site is dead or sick. **It was missed.** [docs/performance.md](../docs/performance.md)
+The target was p99.9 of 500 ms, and no slot over 1 s, while a site is dead or sick. **It was missed.** [earlier-figures.md](earlier-figures.md)
 has today's runs, and [full-size-runs.md](full-size-runs.md) this entry's last ones. This is how we got there. Every figure is one run on separate machines, so differences of 100 ms in a tail mean little.
 Lags are in ms, as median / p99.9 / worst.
 

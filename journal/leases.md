@@ -30,3 +30,7 @@ Leases ship. `experiments/packager -no-leases` runs the loser.
   for another's answer.
 - Questions are batched, at most one for a channel every 20 ms, so the question alone stays affordable as viewers grow.
   It is a safe fallback, and is what a packager does whenever a store grants no lease.
+
+## A second reading
+
+Another model read the changes that renew leases once in a slot, and through one owner, and found no fault. They change only when a question is asked, and of whom. A manifest is still served only if `FreshUntil` covers its request, and that grows only by the stores' answers or an owner's word for an edge that the proxy has.

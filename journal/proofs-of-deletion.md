@@ -48,7 +48,7 @@ Freeing a copy only lowers a count. It takes effect once the record of it is syn
 | `statelog/frame.go` | The last write of the votes log | Neither it nor its echo is whole, as after a power cut |
 | `suspects.go`, `mayRecover` | Waiting for an undecided copy that cannot be read | None is possible. It has had `wait_for_site`, or 30 s of reading as other bytes |
 
-The waits that end in a gap are in [timeouts.md](../docs/timeouts.md).
+The waits that end in a gap are in [timeouts.md](../docs/developers/timeouts.md).
 
 ## What no proof covers
 

@@ -69,4 +69,4 @@ In the runs marked *, the median lag was also far over its usual 300 ms, so they
 by 4.1 s, and we did not find the other second. The short window has not been run on separate machines.
 
 hls.js, dash.js and Shaka all start on a window of three segments, and cross a pause that ends in one (`TestPauses`). Apple's player was not tried.
-`experiments/wholewindow` builds the loser, and the variant `whole-advised` of `experiments/gapsignals` plays it.
+The loser is one line: `Resuming` in `store/catchup` always returns false. Commit `b2b56f3c` has a program that builds it, in `experiments/wholewindow`. The variant `whole-advised` of `experiments/gapsignals` plays it.

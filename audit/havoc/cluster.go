@@ -52,6 +52,7 @@ type Cluster struct {
 	relays    network
 	disks     map[string][]disk // by node
 	feed      *feed
+	venue     *venue
 	Processes []*process
 }
 
@@ -95,7 +96,10 @@ func Up(ctx context.Context, p Plan) (*Cluster, error) {
 // Stop ends every node. It reports those that had ended by themselves.
 func (c *Cluster) Stop() (err error) {
 	for _, p := range c.Processes {
-		if !running(p.PID) && !p.lost.Load() {
+		if p.lost.Load() {
+			continue // its id may be another process's by now
+		}
+		if !running(p.PID) {
 			err = errors.Join(err, fmt.Errorf("%s ended unasked; see %s", p.Name, p.Log))
 		}
 		p.kill()

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os/exec"
 	"regexp"
+	"slices"
 	"time"
 
+	"lockstep/audit/layout"
 	"lockstep/audit/record"
 )
 
@@ -20,7 +22,7 @@ var spliceTime = regexp.MustCompile(` at (\d{4}-\S+Z),`)
 
 // signal gives the channels an ad break in turn until ctx ends, and notes the times that the command prints.
 func (d Dropper) signal(ctx context.Context) error {
-	channels := d.ofSource()
+	channels := slices.DeleteFunc(slices.Clone(d.Cluster.Channels), func(ch *layout.Channel) bool { return ch.Feed && !ch.Pushed })
 	for turn := 0; wait(ctx, cueRound/time.Duration(min(len(channels), cuesInRound))); turn++ {
 		name, began := channels[turn%len(channels)].Name, time.Now()
 		output, err := exec.Command(d.Binary, "cue", "--config", d.Config, "--channel", name,

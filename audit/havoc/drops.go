@@ -31,6 +31,10 @@ var dropStart = regexp.MustCompile(`from (\d{4}-\S+Z),`)
 // as long as it ran.
 func (d Dropper) drop(sites, channels []string, only string, length time.Duration) error {
 	began := time.Now()
+	sites = slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return d.Cluster.At(site, layout.Encoder) == nil })
+	if len(sites) == 0 {
+		return nil // a tiebreaker has no input
+	}
 	args := []string{"drop", "--config", d.Config, "--sites", strings.Join(sites, ","), "--channel", strings.Join(channels, ","), "--for", length.String()}
 	if only != "" {
 		args = append(args, "--kind", only)

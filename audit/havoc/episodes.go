@@ -64,6 +64,11 @@ var episodes = map[string]func(s *stage, a, b, c string){
 	"feed-black":         feedBlack,
 	"failover":           failover,
 	"failover-two-sites": failoverTwoSites,
+	"reconnect":          reconnect,
+	"gateway-killed":     gatewayFails((*stage).kill),
+	"gateway-paused":     gatewayFails((*stage).pause),
+	"gateway-cut-off":    gatewayCutOff,
+	"sender-stays":       senderStays,
 	"kill-site": func(s *stage, a, b, _ string) {
 		s.after(0, s.kill(s.between(9, 16)), s.at(a)...)
 		s.dropAfter(s.between(0, 6), time.Second, b)
@@ -136,6 +141,10 @@ var episodes = map[string]func(s *stage, a, b, c string){
 		s.after(0, s.pause(s.between(3, 9)), s.at("", layout.Source)...)
 		s.after(s.between(0, 6), s.kill(s.between(2, 8)), s.at(a)...)
 	},
+	"silent-then-lost": func(s *stage, a, _, _ string) { // the site dies while the stores wait for silent encoders
+		s.after(0, s.pause(8*time.Second), s.at("", layout.Source)...)
+		s.after(3100*time.Millisecond, s.kill(4400*time.Millisecond), s.at(a)...)
+	},
 	"archives": func(s *stage, _, _, _ string) {
 		regions := shuffled(s.random, s.Cluster.Regions)
 		s.group.Go(func() error { return s.loseArchive(regions[0]) })
@@ -204,7 +213,7 @@ var episodes = map[string]func(s *stage, a, b, c string){
 // the backlog within three segments, so start= manifests are late.
 func Episodes() []string {
 	onRequest := []string{"two-disks", "all-disks", "thin-link", "upgrade", "moves", "moves-lost-disks", "retire", "retire-lost-disks", "homes", "one-archive"}
-	onRequest = slices.Concat(onRequest, mendingEpisodes, uploadEpisodes, diskEpisodes, feedEpisodes)
+	onRequest = slices.Concat(onRequest, mendingEpisodes, uploadEpisodes, diskEpisodes, feedEpisodes, pushEpisodes)
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(episodes)), func(name string) bool { return slices.Contains(onRequest, name) })
 }
 
@@ -214,7 +223,7 @@ func (p Plan) allows(names []string) error {
 		episodes []string
 		met      bool
 		flag     string
-	}{{mendingEpisodes, p.Groups > 1, "--groups"}, {uploadEpisodes, p.RelayUploads && !p.Direct, "--relay-uploads"}, {diskEpisodes, p.Disks, "--disks"}, {feedEpisodes, p.Feed, "--feed"}} {
+	}{{mendingEpisodes, p.Groups > 1 || p.SharedHosts, "--groups or --shared-hosts"}, {uploadEpisodes, p.RelayUploads && !p.Direct, "--relay-uploads"}, {diskEpisodes, p.Disks, "--disks"}, {feedEpisodes, p.Feed, "--feed"}, {pushEpisodes, p.Push, "--push"}} {
 		for _, name := range names {
 			if !need.met && slices.Contains(need.episodes, name) {
 				return fmt.Errorf("the episode %s needs %s", name, need.flag)
@@ -245,6 +254,9 @@ func (c *Cluster) Play(ctx context.Context, names []string, cluster *layout.Clus
 	ctx, stop := context.WithCancel(ctx)
 	var background errgroup.Group
 	background.Go(func() error { return dropper.Run(ctx, c.Seed) })
+	if c.Push {
+		background.Go(func() error { return c.venue.run(ctx, note) })
+	}
 	defer func() {
 		stop()
 		err = errors.Join(err, background.Wait())
@@ -256,7 +268,7 @@ func (c *Cluster) Play(ctx context.Context, names []string, cluster *layout.Clus
 		if !ok {
 			return fmt.Errorf("no episode %q among %v", name, Episodes())
 		}
-		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, relays: c.relays, disks: c.disks, feed: c.feed, next: c.Next, random: random, large: c.Large, byteRate: c.byteRate(), began: time.Now()}
+		s := &stage{Dropper: dropper, ctx: ctx, processes: c.Processes, relays: c.relays, disks: c.disks, feed: c.feed, venue: c.venue, next: c.Next, random: random, large: c.Large, byteRate: c.byteRate(), began: time.Now()}
 		sites, region := shuffled(random, cluster.Sites), shuffled(random, cluster.Regions)[0]
 		slog.Info("episode", "name", name, "sites", sites, "region", region)
 		episode(s, sites[0], sites[1], sites[2])

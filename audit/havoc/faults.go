@@ -23,6 +23,7 @@ type stage struct {
 	relays    network
 	disks     map[string][]disk
 	feed      *feed
+	venue     *venue
 	next      string  // the binary to upgrade to
 	large     int     // how many of the first channels
 	byteRate  float64 // of all channels

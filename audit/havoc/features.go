@@ -17,6 +17,10 @@ type Features struct {
 	Protect      bool `help:"Encrypt every second channel, and any feed, with keys that change every 10 s."`
 	Outputs      bool `help:"Add outputs with a secret, a filter, a long window and a delay."`
 	Feed         bool `help:"Add a channel from two MPEG-TS head ends. It needs ffmpeg."`
+	Push         bool `help:"Add a channel that ffmpeg pushes to, by RTMP and SRT in turn."`
+	Split        bool `help:"Add an output that cuts at ad breaks. It needs --outputs."`
+	Tiebreaker   bool `help:"Give the last site no encoders."`
+	SharedHosts  bool `help:"Give each site one host, with two stores and two encoders."`
 	Disks        bool `help:"Put each node's data on an ext4 image of its own. It needs root, and its episodes strace."`
 	RelayUploads bool `help:"Put relays between encoders and their stores too."`
 	ShortLadders bool `help:"Keep only each ladder's first track and its last two, which halves the load."`
@@ -53,6 +57,9 @@ func (c *Cluster) addFeatures() error {
 	if c.Feed {
 		err = errors.Join(err, c.addFeed(file))
 	}
+	if c.Push {
+		c.addPush(file)
+	}
 	if c.Disks {
 		err = errors.Join(err, c.addDisks(file))
 	}
@@ -69,6 +76,9 @@ func (c *Cluster) addFeatures() error {
 			"small":           object{"filter": "video_height:0-540", "window": "60s"},
 			"live":            object{},
 			"later":           object{"delay": "6s"},
+		}
+		if c.Split {
+			file["outputs"].(object)[record.Split] = object{"breaks": "split"}
 		}
 	}
 	if c.Operators {

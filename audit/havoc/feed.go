@@ -64,18 +64,24 @@ func (c *Cluster) addFeed(file object) error {
 			port++
 		}
 	}
+	addFedChannel(file, feedChannel, keys)
+	return errors.Join(c.feed.start(&c.feed.backup), c.feed.start(&c.feed.primary))
+}
+
+// addFedChannel adds a channel with a small ladder of its own. It names an epoch, since the audit would not hear of one that it was dealt.
+func addFedChannel(file object, name string, feed object) (channel object) {
 	video := func(name string, width, height int) object {
 		return object{"name": name, "kind": "video", "rate": 25, "timescale": 25000, "width": width, "height": height, "bitrate": "200k"}
 	}
 	sound := object{"name": "audio", "kind": "audio", "timescale": 48000, "bitrate": "48k"}
-	file["ladders"].(object)[feedChannel] = []object{video("180p", 320, 180), video("90p", 160, 90), sound}
+	file["ladders"].(object)[name] = []object{video("180p", 320, 180), video("90p", 160, 90), sound}
 	first := objects(file, "channels")[0]
-	channel := object{"name": feedChannel, "ladder": feedChannel, "start": first["start"], "feed": keys}
+	channel = object{"name": name, "ladder": name, "epoch": "1970-01-01T00:00:00.5Z", "start": first["start"], "feed": feed}
 	if first["group"] != nil {
 		channel["group"] = first["group"]
 	}
 	file["channels"] = append(file["channels"].([]any), channel)
-	return errors.Join(c.feed.start(&c.feed.backup), c.feed.start(&c.feed.primary))
+	return channel
 }
 
 // start runs a head end under the next name, with timestamps of its own. The first name is record.Backup.

@@ -41,7 +41,12 @@ func (p Plan) generate(ctx context.Context, path string, scale float64) (file cl
 	if p.MaxDisk != "" {
 		args = append(args, "--max-disk", p.MaxDisk)
 	}
-	if p.Groups > 1 || p.Stores > 1 {
+	if p.Tiebreaker {
+		args = append(args, "--tiebreaker", siteNames[2])
+	}
+	if p.SharedHosts {
+		args = append(args, p.sharedHosts()...)
+	} else if p.Groups > 1 || p.Stores > 1 {
 		args = append(args, p.hosts()...)
 	}
 	output, err := exec.CommandContext(ctx, p.Binary, args...).CombinedOutput()
@@ -52,15 +57,31 @@ func (p Plan) generate(ctx context.Context, path string, scale float64) (file cl
 	return file, errors.Join(err, yaml.Unmarshal(text, &file))
 }
 
+const here = "127.0.0.1"
+
+var siteNames, regionNames = []string{"ashford", "brennan-point", "coralline"}, []string{"north", "south", "west"}
+
+// sharedHosts gives each site a loopback address of its own, since stores at 127.0.0.1 do not count as sharing a host.
+func (p Plan) sharedHosts() []string {
+	args := []string{"--source", here, "--cores", "4"}
+	for i, site := range siteNames {
+		host := fmt.Sprint("127.0.0.", 11+i)
+		args = append(args, "--stores", site+"="+host, "--packagers", regionNames[i]+"="+here)
+		if i < 2 || !p.Tiebreaker {
+			args = append(args, "--encoders", site+"="+host+","+host)
+		}
+	}
+	return args
+}
+
 // hosts lays out the groups on this machine.
 func (p Plan) hosts() []string {
-	const here = "127.0.0.1"
 	times := func(n int) string { return strings.Join(slices.Repeat([]string{here}, n), ",") }
 	args := []string{"--source", here, "--groups", strconv.Itoa(p.Groups)}
-	for _, site := range []string{"ashford", "brennan-point", "coralline"} {
+	for _, site := range siteNames {
 		args = append(args, "--stores", site+"="+times(p.Groups*p.Stores))
 	}
-	for _, region := range []string{"north", "south", "west"} {
+	for _, region := range regionNames {
 		args = append(args, "--packagers", region+"="+times(2*p.Groups))
 	}
 	return args

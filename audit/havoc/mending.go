@@ -13,7 +13,7 @@ import (
 	"lockstep/audit/record"
 )
 
-// These episodes make the cluster move channels by itself. They need several groups.
+// These episodes make the cluster move channels by itself. They need several nodes of a role in a place.
 var mendingEpisodes = []string{"lose-store", "lose-encoder", "lose-packager", "long-absence", "drain"}
 
 func (s *stage) lose(p *process) error {
@@ -63,7 +63,7 @@ func loseStore(s *stage, a, b, c string) {
 		s.after(0, s.lose, p)
 		s.after(s.between(19, 22), s.kill(s.between(12, 14)), s.at(others[0])...)
 		s.dropOn(s.targets(), "", s.between(25, 28), blip, others[1])
-		s.rest(70 * time.Second) // a control member is replaced after a minute
+		s.rest(105 * time.Second) // a control member is replaced after a minute, which a leader that restarts counts anew
 	})
 }
 

@@ -88,6 +88,7 @@ func roundTrip(c *layout.Cluster, from, to string) time.Duration {
 }
 
 // rewire restarts each store and packager on a cluster file of its own, in which other places have relays' addresses.
+// With a push it does so for encoders too, which fetch that from each other.
 func (c *Cluster) rewire() error {
 	if c.Direct {
 		return nil
@@ -103,7 +104,7 @@ func (c *Cluster) rewire() error {
 	for _, place := range slices.Concat(cluster.Sites, cluster.Regions) {
 		relays := map[string]string{}
 		for _, n := range cluster.Nodes {
-			if n.Place == place || n.Role != layout.Store && n.Role != layout.Packager {
+			if n.Place == place || n.Role == layout.Source || n.Role == layout.Encoder && !c.Push {
 				continue
 			}
 			relays[n.Address], err = c.relays.open(Link{place, n, roundTrip(cluster, place, n.Place) / 2})
@@ -112,7 +113,7 @@ func (c *Cluster) rewire() error {
 			}
 		}
 		for _, p := range c.Processes {
-			if p.Place == place && (p.Role != layout.Encoder || c.RelayUploads) {
+			if p.Place == place && (p.Role != layout.Encoder || c.RelayUploads || c.Push) {
 				err = errors.Join(err, c.redirect(p, cluster, text, maps.Clone(relays)))
 			}
 		}
@@ -123,9 +124,9 @@ func (c *Cluster) rewire() error {
 	return nil
 }
 
-// redirect restarts a node on a file in which relays stand for some addresses. An encoder also gets relays to its own site's stores.
+// redirect restarts a node on a file in which relays stand for some addresses. An encoder may also get relays to its own site's stores.
 func (c *Cluster) redirect(p *process, cluster *layout.Cluster, text []byte, relays map[string]string) (err error) {
-	if p.Role == layout.Encoder {
+	if p.Role == layout.Encoder && c.RelayUploads {
 		for _, i := range cluster.At(p.Place, layout.Store) {
 			store := cluster.Nodes[i]
 			relays[store.Address], err = c.relays.open(Link{From: p.Name, To: store})
@@ -134,7 +135,7 @@ func (c *Cluster) redirect(p *process, cluster *layout.Cluster, text []byte, rel
 			}
 		}
 	}
-	own := regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllStringFunc(string(text), func(address string) string { return cmp.Or(relays[address], address) })
+	own := regexp.MustCompile(`127\.0\.0\.\d+:\d+`).ReplaceAllStringFunc(string(text), func(address string) string { return cmp.Or(relays[address], address) })
 	file := filepath.Join(c.Dir, p.Name+".yaml")
 	if err := os.WriteFile(file, []byte(own), 0o640); err != nil {
 		return err

@@ -82,7 +82,8 @@ func startRelay() (*rpc.Client, error) {
 
 // Open starts to relay a link.
 func (r *Relay) Open(link Link, address *string) error {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	host, _, _ := net.SplitHostPort(link.To.Address) // so that nodes which share a host are still seen to
+	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
 	if err != nil {
 		return err
 	}

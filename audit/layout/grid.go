@@ -12,6 +12,7 @@ type Channel struct {
 	First        int64
 	External     bool // real encoders feed it
 	Feed         bool // it is made from MPEG-TS
+	Pushed       bool // its feed is a venue's push
 	Protected    bool
 	Tracks       []*Track
 	Parts        int64 // in a segment; 0 if it has none
@@ -72,6 +73,9 @@ func (t *Track) Cut(slot int64) Cut {
 		Start:      t.channel.time(at),
 	}
 }
+
+// FrameTime is how long a frame lasts.
+func (t *Track) FrameTime() time.Duration { return time.Duration(ceil(quo(whole(1e9), t.rate))) }
 
 // Span is when a slot starts and ends.
 func (t *Track) Span(slot int64) (start, end time.Time) {

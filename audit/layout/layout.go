@@ -160,7 +160,7 @@ func newChannel(f channelFile, ladder []trackFile) (*Channel, error) {
 	if !ok || segment.Sign() <= 0 || len(ladder) == 0 {
 		return nil, fmt.Errorf("bad segment %q or ladder %q", f.Segment, f.Ladder)
 	}
-	ch := &Channel{Name: f.Name, Ladder: f.Ladder, External: f.External, Feed: f.Feed != nil, Protected: f.Protect != nil, Epoch: epoch, segment: segment}
+	ch := &Channel{Name: f.Name, Ladder: f.Ladder, External: f.External, Feed: f.Feed != nil, Pushed: f.Feed["input"] == "push", Protected: f.Protect != nil, Epoch: epoch, segment: segment}
 	ch.First = ch.SlotAt(start.Add(-1)) + 1
 	for _, t := range ladder {
 		rate, rateOK := new(big.Rat).SetString(cmp.Or(t.Rate, "375/8"))

@@ -107,6 +107,8 @@ func Read(path string) (*Record, error) {
 		all.Matches = append(all.Matches, block.Matches...)
 		all.Blackouts = append(all.Blackouts, block.Blackouts...)
 		all.Views = append(all.Views, block.Views...)
+		all.SplitListings = append(all.SplitListings, block.SplitListings...)
+		all.SplitBodies = append(all.SplitBodies, block.SplitBodies...)
 		all.Pictures = append(all.Pictures, block.Pictures...)
 	}
 }

@@ -59,7 +59,7 @@ type Match struct {
 	Recordings []Manifest
 }
 
-// Blackout is a range of slots to hide on BlackedOut. It is recorded when it is asked for, and again, with Confirmed,
+// Blackout is a range of slots to hide on BlackedOut and Split. It is recorded when it is asked for, and again, with Confirmed,
 // whenever the API says that it is in force.
 type Blackout struct {
 	Channel     int32
@@ -68,5 +68,5 @@ type Blackout struct {
 	At          Millis
 }
 
-// BlackedOut is the output that has the blackouts.
-const BlackedOut = "abroad"
+// The outputs that have the blackouts. Split also cuts at ad breaks.
+const BlackedOut, Split = "abroad", "inserter"

@@ -138,9 +138,9 @@ type Return struct {
 
 // Load is the state of the observer's machine in one second.
 type Load struct {
-	At       Millis
-	Runnable int32  // the most threads that wanted a core
-	Stall    Millis // the most that one of the observer's timers was late
+	At    Millis
+	Busy  int32  // the percentage of its cores' time that was used or stolen
+	Stall Millis // the most that one of the observer's timers was late
 }
 
 // Kinds of fault.
@@ -161,6 +161,7 @@ const (
 	FailedDrop = "failed-drop" // it may have withheld frames, or none
 	NoPrimary  = "no-primary"  // a feed's primary head end is stopped, and comes back with other timestamps
 	Cue        = "cue"         // no fault: the source was told to signal a break that lasts From to To
+	Push       = "push"        // no fault: the venue sent the pictures taken between From and To to the gateway in Nodes
 	FailedCue  = "failed-cue"  // it may have signalled one that starts between From and To
 )
 
@@ -180,24 +181,26 @@ type Fault struct {
 
 // Record is a whole observation, or one block of its file.
 type Record struct {
-	Cluster      []byte // the cluster file
-	Start        time.Time
-	Cores        int
-	ReadArchives bool
-	End          Millis // when the followers stopped
-	Manifests    []Manifest
-	Sightings    []Sighting
-	Bodies       []Body
-	Filed        []Filed
-	Returns      []Return
-	Loads        []Load
-	Faults       []Fault
-	Calls        []Call
-	Changes      []Change
-	Matches      []Match
-	Blackouts    []Blackout
-	Views        []View
-	Pictures     []Pictures
+	Cluster       []byte // the cluster file
+	Start         time.Time
+	Cores         int
+	ReadArchives  bool
+	End           Millis // when the followers stopped
+	Manifests     []Manifest
+	Sightings     []Sighting
+	Bodies        []Body
+	Filed         []Filed
+	Returns       []Return
+	Loads         []Load
+	Faults        []Fault
+	Calls         []Call
+	Changes       []Change
+	Matches       []Match
+	Blackouts     []Blackout
+	Views         []View
+	Pictures      []Pictures
+	SplitListings []SplitListing
+	SplitBodies   []SplitBody
 }
 
 // At converts a time to the record's clock.

@@ -1,5 +1,7 @@
 package record
 
+import "time"
+
 // View is a request to an output other than live: for a playlist, or else for something of one slot.
 type View struct {
 	Exchange
@@ -20,6 +22,23 @@ const (
 	FrameBits = 16
 	Backup    = 1
 )
+
+// The venue's camera runs whether or not it is connected, and numbers its pictures by the clock.
+const (
+	FrameTime = 40 * time.Millisecond
+	camera    = 2 << FrameBits
+)
+
+// PictureAt is the number of the picture that the camera takes at a time. The numbers go round in 43 minutes.
+func PictureAt(t time.Time) int32 {
+	return camera | int32(t.UnixNano()/int64(FrameTime)%(1<<FrameBits))
+}
+
+// TakenAt is the time nearest to another at which the camera took a picture, if the number is one of its own.
+func TakenAt(number int32, near time.Time) (taken time.Time, ok bool) {
+	after := int16(number - PictureAt(near))
+	return near.Truncate(FrameTime).Add(time.Duration(after) * FrameTime), number>>FrameBits == camera>>FrameBits
+}
 
 // Pictures are the numbers that a published segment of a feed shows, when it is decoded.
 type Pictures struct {

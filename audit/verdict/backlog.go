@@ -18,13 +18,13 @@ func (j *judge) backlog(k key, site int) bool {
 	return j.wentWithout(k, a) && j.wentWithout(k, b)
 }
 
-// wentWithout reports whether a site's input dropped out in a slot, or its store was down for all of it.
+// wentWithout reports whether a site has no input, or that dropped out in a slot, or its store was down for all of it.
 func (j *judge) wentWithout(k key, site int) bool {
 	start, end := j.span(k)
 	store := j.stores[k.channel][site]
 	for t := start; t <= end; t += tick {
 		if j.linked(store, store, t, t) {
-			return j.dropped(k, site, -dropMargin, record.Drop)
+			return !j.encodes(site) || j.dropped(k, site, -dropMargin, record.Drop)
 		}
 	}
 	return true

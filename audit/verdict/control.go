@@ -182,7 +182,7 @@ func (j *judge) served(c record.Call) {
 		var fair bool
 		switch e.Status {
 		case 0:
-			fair = e.Problem == record.HungUp || !j.linked(me, me, e.Sent-longestStart, e.Got())
+			fair = e.Problem == record.HungUp || e.Problem == record.NoMember || !j.linked(me, me, e.Sent-longestStart, e.Got())
 		case http.StatusServiceUnavailable:
 			fair = e.Problem == record.NoMember || !j.quorum(j.site(e.Node), e.Sent-election, e.Got())
 		case http.StatusForbidden:

@@ -41,7 +41,7 @@ func (j *judge) gaps() {
 				break
 			}
 		}
-		j.require(owners == nil, AvoidableGap, k, s.At, func() string { return fmt.Sprint("a gap, though these had every frame and were in reach: ", owners) })
+		j.require(owners == nil || j.guardsBlackout(k), AvoidableGap, k, s.At, func() string { return fmt.Sprint("a gap, though these had every frame and were in reach: ", owners) })
 	}
 }
 
@@ -66,7 +66,7 @@ func (j *judge) owners(k key, at record.Millis, timed bool) (owners []string) {
 func (j *judge) media(k key, at record.Millis) {
 	starved := 0
 	for site := range j.cluster.Sites {
-		if j.dropped(k, site, -dropMargin, record.Drop) {
+		if !j.encodes(site) || j.dropped(k, site, -dropMargin, record.Drop) {
 			starved++
 		}
 	}
@@ -97,6 +97,9 @@ func (j *judge) kept(k key, site int, until record.Millis) bool {
 		from -= j.segment(k.channel) // it also waits for its store's answer and the feed's next keyframe
 	}
 	encoders := j.cluster.At(j.cluster.Sites[site], layout.Encoder)
+	if !j.encodes(site) || j.cluster.Channels[k.channel].Pushed && !j.pushedTo(site, from, to) {
+		return false
+	}
 	return !j.dropped(k, site, dropMargin, record.Drop, record.FailedDrop) &&
 		!touchAny(j.starved, encoders, end, to) &&
 		j.linked(j.cluster.At("", layout.Source), encoders, from, to) &&

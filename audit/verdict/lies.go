@@ -64,6 +64,18 @@ func inPictures(change func(number int32) int32) lie {
 	}
 }
 
+func inPieces(change func(*record.Piece)) lie {
+	return func(r *record.Record) {
+		everyThird(&r.SplitListings, func(l *record.SplitListing) { everyThird(&l.Pieces, change) })
+	}
+}
+
+func inShares(change func(*record.Share)) lie {
+	return func(r *record.Record) {
+		everyThird(&r.SplitBodies, func(b *record.SplitBody) { everyThird(&b.Shares, change) })
+	}
+}
+
 func slated(slate bool) lie {
 	return inViews(func(v *record.View) { everyThird(&v.Entries, func(e *record.Entry) { e.Slate = slate }) })
 }
@@ -135,6 +147,17 @@ var lies = map[Check]lie{
 	IntruderServed:   inViews(func(v *record.View) { v.Intruder = true }),
 	BlackoutLeak:     slated(false),
 	BlackoutInvented: slated(true),
+
+	PushLost:     inPictures(func(number int32) int32 { return number + 1 }),
+	PushRepeated: inPictures(func(number int32) int32 { return number &^ 1 }),
+	PushMistimed: inPictures(func(number int32) int32 { return number - 125 }),
+
+	WrongSplice:    inPieces(func(p *record.Piece) { p.From++ }),
+	UncutBreak:     inPieces(func(p *record.Piece) { p.Cues, p.Opens = "", false }),
+	SplitRewritten: inPieces(func(p *record.Piece) { p.Init += "2" }),
+	SplitLate:      func(r *record.Record) { everyThird(&r.SplitListings, func(l *record.SplitListing) { l.Sent += 6000 }) },
+	WrongPiece:     inShares(func(s *record.Share) { s.Same = max(0, s.Same-1) }),
+	SplitLeak:      inShares(func(s *record.Share) { s.Same = max(1, s.Same) }),
 }
 
 // fallBehind has every manifest come three segments later.

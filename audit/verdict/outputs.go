@@ -79,7 +79,7 @@ func (o *outlet) playlist(v record.View) {
 		o.check(oldest.Slot == first, WrongOutput, v, oldest.Slot, "its window starts elsewhere")
 	}
 	if output.Delay > 0 {
-		o.check(o.due(v.Slot) <= v.Got()+lead, TooEarly, v, v.Slot, "listed")
+		o.check(o.due(v.Slot) <= v.Got()+o.lead(), TooEarly, v, v.Slot, "listed")
 	}
 	o.check(!o.owed(v) || v.Sent <= o.due(v.Slot+1)+3*o.segment(o.channel), OutputLate, v, v.Slot+1, "not listed")
 	ahead := slices.ContainsFunc(o.newest, func(n record.View) bool { return n.Slot > v.Slot && n.Got() <= v.Sent })
@@ -105,8 +105,13 @@ func (o *outlet) playlist(v record.View) {
 	}
 }
 
-// lead is how far a feed's time may run ahead of the observer's clock.
-const lead = 500
+// lead is how far a channel's time may run ahead of the observer's clock. A reconnect can put a push's about 3 s further.
+func (o *outlet) lead() record.Millis {
+	if o.cluster.Channels[o.channel].Pushed {
+		return 3500
+	}
+	return 500
+}
 
 func (o *outlet) body(v record.View) {
 	live, listed := o.listed[slotKey(o.channel, v.Track, v.Slot)]
@@ -118,7 +123,7 @@ func (o *outlet) body(v record.View) {
 		o.check(v.Hash == o.bodies[id] && v.Hash == cmp.Or(v.Live, v.Hash), WrongOutput, v, v.Slot, "it has two bodies")
 		o.hidden(v, v.Slot, v.Slate)
 		if delayed {
-			o.check(o.due(v.Slot) <= v.Got()+lead, TooEarly, v, v.Slot, "served")
+			o.check(o.due(v.Slot) <= v.Got()+o.lead(), TooEarly, v, v.Slot, "served")
 		}
 	case v.Status == http.StatusGone && !v.Slate:
 		if listed && !live.Gap {
@@ -137,10 +142,8 @@ func (o *outlet) hidden(v record.View, slot int64, slate bool) {
 	}
 	o.check(o.slates[slot] == slate, WrongOutput, v, slot, "one answer hides it, and another does not")
 	var asked, confirmed bool
-	for _, b := range o.Blackouts {
-		if b.Channel == o.channel && b.First <= slot && slot <= b.Last && o.name == record.BlackedOut {
-			asked, confirmed = asked || !b.Confirmed, confirmed || b.Confirmed
-		}
+	if o.name == record.BlackedOut {
+		asked, confirmed = o.blackedOut(o.channel, slot)
 	}
 	if confirmed {
 		o.check(slate, BlackoutLeak, v, slot, "the API said that it is hidden")
@@ -148,4 +151,14 @@ func (o *outlet) hidden(v record.View, slot int64, slate bool) {
 	if slate {
 		o.check(asked, BlackoutInvented, v, slot, "nobody asked to hide it")
 	}
+}
+
+// blackedOut reports whether a user asked to hide a slot, and whether the API said that it is hidden.
+func (j *judge) blackedOut(channel int32, slot int64) (asked, confirmed bool) {
+	for _, b := range j.Blackouts {
+		if b.Channel == channel && b.First <= slot && slot <= b.Last {
+			asked, confirmed = asked || !b.Confirmed, confirmed || b.Confirmed
+		}
+	}
+	return asked, confirmed
 }

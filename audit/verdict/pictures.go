@@ -24,8 +24,10 @@ func (j *judge) pictures() {
 		k := slotKey(p.Channel, p.Track, p.Slot)
 		start, end := j.span(k)
 		right := p.Problem == "" && int64(len(p.Numbers)) == j.cut(k).Frames
+		pushed := j.cluster.Channels[p.Channel].Pushed
 		for i, number := range p.Numbers {
-			right = right && headEnd(number) != 0 && number == p.Numbers[0]+int32(i)
+			_, ofCamera := record.TakenAt(number, j.Start)
+			right = right && (pushed && ofCamera || !pushed && headEnd(number) != 0 && number == p.Numbers[0]+int32(i))
 		}
 		j.require(right, WrongPicture, k, end, func() string { return fmt.Sprintf("%x %s", p.Numbers, p.Problem) })
 		if !right {
@@ -35,7 +37,12 @@ func (j *judge) pictures() {
 		if other := shown[slotKey(p.Channel, p.Track-1, p.Slot)]; len(other) > 0 {
 			j.require(other[0] == first, Seam, k, end, func() string { return fmt.Sprintf("it starts with %x, and another track with %x", first, other[0]) })
 		}
-		if before := shown[slotKey(p.Channel, p.Track, p.Slot-1)]; len(before) > 0 && headEnd(before[0]) == headEnd(first) {
+		before := shown[slotKey(p.Channel, p.Track, p.Slot-1)]
+		if pushed {
+			j.pushedPictures(k, p.Numbers, before)
+			continue
+		}
+		if len(before) > 0 && headEnd(before[0]) == headEnd(first) {
 			last := before[len(before)-1]
 			j.require(first == last+1, Seam, k, end, func() string { return fmt.Sprintf("%x follows %x", first, last) })
 		}

@@ -26,6 +26,8 @@ var Promises = []Promise{
 	{"Ad breaks", []Check{CueChanged, CueLost, CueInvented}},
 	{"The control API", []Check{ChangeLost, ChangeTwice, ChangeInvented, ChangeReordered, StaleRead, WrongCondition, WrongRepeat, WrongHistory, RoleIgnored, APIRefused, WrongEnd}},
 	{"Feeds", []Check{WrongPicture, Seam, NeedlessBackup}},
+	{"Pushes", []Check{PushLost, PushRepeated, PushMistimed}},
+	{"Outputs that split", []Check{WrongSplice, UncutBreak, WrongPiece, SplitRewritten, SplitLate, SplitLeak}},
 	{"Encryption", []Check{Clear}},
 	{"Outputs and blackouts", []Check{WrongOutput, OutputBackwards, OutputLate, TooEarly, IntruderServed, BlackoutLeak, BlackoutInvented}},
 	{"The audit saw enough", []Check{Unobserved}},

@@ -54,11 +54,11 @@ func (r *Report) moment(at record.Millis) string {
 	var worst record.Load
 	for _, l := range r.record.Loads {
 		if at-8000 <= l.At && l.At <= at {
-			worst.Runnable, worst.Stall = max(worst.Runnable, l.Runnable), max(worst.Stall, l.Stall)
+			worst.Busy, worst.Stall = max(worst.Busy, l.Busy), max(worst.Stall, l.Stall)
 		}
 	}
-	return fmt.Sprintf("%s [%d runnable on %d cores, observer stalled %d ms]",
-		r.record.Time(at).UTC().Format("15:04:05.000"), worst.Runnable, r.record.Cores, worst.Stall)
+	return fmt.Sprintf("%s [%d%% of %d cores busy, observer stalled %d ms]",
+		r.record.Time(at).UTC().Format("15:04:05.000"), worst.Busy, r.record.Cores, worst.Stall)
 }
 
 // Print writes the report, with so many findings of each check, evenly spread in time.

@@ -71,6 +71,16 @@ const (
 	IntruderServed   Check = "intruder-served"
 	BlackoutLeak     Check = "blackout-leak"
 	BlackoutInvented Check = "blackout-invented"
+
+	PushLost       Check = "push-lost"
+	PushRepeated   Check = "push-repeated"
+	PushMistimed   Check = "push-mistimed"
+	WrongSplice    Check = "wrong-splice"
+	UncutBreak     Check = "uncut-break"
+	WrongPiece     Check = "wrong-piece"
+	SplitRewritten Check = "split-rewritten"
+	SplitLate      Check = "split-late"
+	SplitLeak      Check = "split-leak"
 )
 
 // key names a slot of a track.
@@ -156,6 +166,7 @@ func Judge(r *record.Record) (*Report, error) {
 	j.matches()
 	j.pictures()
 	j.outputs()
+	j.splits()
 	return j.report, nil
 }
 

@@ -47,6 +47,7 @@ type world struct {
 	*record.Record
 	cluster    *layout.Cluster
 	down       []spans // by node: dead or paused
+	dead       []spans // by node: not merely paused
 	forgot     []spans // by node: back with an empty or old disk
 	corrupted  []spans
 	starved    []spans // by node: an encoder that is held up, but loses nothing
@@ -61,7 +62,7 @@ func newWorld(r *record.Record, c *layout.Cluster) (*world, error) {
 	w := &world{
 		Record: r, cluster: c, drops: map[string][]record.Fault{}, stores: make([][3][]int, len(c.Channels)),
 		down: make([]spans, len(c.Nodes)), forgot: make([]spans, len(c.Nodes)), corrupted: make([]spans, len(c.Nodes)),
-		starved: make([]spans, len(c.Nodes)), slowed: make([]spans, len(c.Nodes)),
+		starved: make([]spans, len(c.Nodes)), slowed: make([]spans, len(c.Nodes)), dead: make([]spans, len(c.Nodes)),
 	}
 	for _, f := range r.Faults {
 		if err := w.add(f); err != nil {
@@ -89,6 +90,11 @@ func (w *world) site(node int32) int {
 	return slices.Index(w.cluster.Sites, w.cluster.Nodes[node].Place)
 }
 
+// encodes reports whether a site is no tiebreaker.
+func (w *world) encodes(site int) bool {
+	return w.cluster.At(w.cluster.Sites[site], layout.Encoder) != nil
+}
+
 func (w *world) named(names []string) (nodes []int, err error) {
 	for _, name := range names {
 		found := w.cluster.Named(name)
@@ -114,7 +120,7 @@ func (w *world) add(f record.Fault) error {
 		for _, name := range f.Channels {
 			w.drops[name] = append(w.drops[name], f)
 		}
-	case record.Cue, record.FailedCue, record.NoPrimary: // they excuse nothing
+	case record.Cue, record.FailedCue, record.NoPrimary, record.Push: // they excuse nothing
 	case record.Lose:
 		for _, node := range nodes {
 			away := span{during.from, during.from + mending}
@@ -123,6 +129,7 @@ func (w *world) add(f record.Fault) error {
 			}
 			w.down[node] = append(w.down[node], away)
 			w.forgot[node] = append(w.forgot[node], away)
+			w.dead[node] = append(w.dead[node], span{during.from, math.MaxInt32})
 		}
 	case record.Partition:
 		p := partition{during, map[int]int{}}
@@ -152,6 +159,7 @@ func (w *world) add(f record.Fault) error {
 			away := during
 			if f.Kind != record.Pause && f.Kind != record.BadDisk && f.Kind != record.Unreadable {
 				away.to = w.answered(node, during.to)
+				w.dead[node] = append(w.dead[node], away)
 			}
 			w.down[node] = append(w.down[node], away)
 			if f.Kind == record.EmptyDisk || f.Kind == record.OldDisk {

@@ -26,13 +26,19 @@ type eventStream struct {
 	} `xml:"Event"`
 }
 
-// parseDateRange reads the attributes of a date range that starts a break.
-func parseDateRange(attributes string) (record.Break, error) {
+// attributesOf reads a tag's attributes, none of which may have a comma.
+func attributesOf(attributes string) map[string]string {
 	values := map[string]string{}
 	for attribute := range strings.SplitSeq(attributes, ",") {
 		name, value, _ := strings.Cut(attribute, "=")
 		values[name] = strings.Trim(value, `"`)
 	}
+	return values
+}
+
+// parseDateRange reads the attributes of a date range that starts a break.
+func parseDateRange(attributes string) (record.Break, error) {
+	values := attributesOf(attributes)
 	_, id, _ := strings.Cut(values["ID"], "-")
 	start, badStart := time.Parse(time.RFC3339Nano, values["START-DATE"])
 	seconds, badLength := strconv.ParseFloat(values["PLANNED-DURATION"], 64)

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lockstep/audit/layout"
 	"lockstep/audit/record"
@@ -43,18 +46,28 @@ func (w *watcher) measureLoad(ctx context.Context) {
 	const step = 50
 	for ctx.Err() == nil {
 		load := record.Load{At: w.now()}
+		idle, all := ticks()
 		for before := load.At; before < load.At+1000 && sleep(ctx, step*time.Millisecond); before = w.now() {
 			load.Stall = max(load.Stall, w.now()-before-step)
-			load.Runnable = max(load.Runnable, runnable())
 		}
+		idleNow, allNow := ticks()
+		load.Busy = int32(100 - 100*(idleNow-idle)/max(1, allNow-all))
 		w.out.Add(func(r *record.Record) { r.Loads = append(r.Loads, load) })
 	}
 }
 
-// runnable is 0 where the system does not tell.
-func runnable() (threads int32) {
-	text, _ := os.ReadFile("/proc/loadavg")
-	var average float64
-	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/", &average, &average, &average, &threads)
-	return threads
+// ticks returns how long this process's cores have been idle, and have existed. Time that the host steals is not idle.
+func ticks() (idle, all int64) {
+	var mine unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &mine) // where the system does not tell, the figures stay 0
+	text, _ := os.ReadFile("/proc/stat")
+	for line := range strings.Lines(string(text)) {
+		var core int
+		var t [8]int64
+		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d", &core, &t[0], &t[1], &t[2], &t[3], &t[4], &t[5], &t[6], &t[7])
+		if err == nil && !strings.HasPrefix(line, "cpu ") && mine.IsSet(core) {
+			idle, all = idle+t[3]+t[4], all+t[0]+t[1]+t[2]+t[3]+t[4]+t[5]+t[6]+t[7]
+		}
+	}
+	return idle, all
 }

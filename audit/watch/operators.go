@@ -80,7 +80,7 @@ func (d *desk) settle(ctx context.Context, user string, r request) (got reply, t
 		brief, cancel := context.WithTimeout(ctx, limit)
 		got = d.send(brief, d.clients[user], &e, r)
 		if e.Unknown() && brief.Err() != nil && (limit < record.APIPatience || ctx.Err() != nil) {
-			e.Problem = record.HungUp
+			e.Status, e.Problem = 0, record.HungUp // a member answers a hang-up with 503, which can come before the socket has closed
 		}
 		cancel()
 		var refusal struct{ Members []string }

@@ -17,6 +17,10 @@ const viewersOfAnOutput = 3
 // startOutputs gives each output some viewers, who change channel, track and region on every request.
 func (w *watcher) startOutputs(ctx context.Context) error {
 	for name, output := range w.cluster.Outputs {
+		if name == record.Split {
+			w.startInserters(ctx)
+			continue
+		}
 		secret, err := os.ReadFile(output.SecretsFile)
 		if err != nil && output.SecretsFile != "" {
 			return err

@@ -228,6 +228,8 @@ func FuzzParsersDoNotPanic(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		_, _ = parseHLS(data, 0, 0)
 		_, _ = parseDASH(data, ch, record.Manifest{})
+		_, _ = piecesOfPlaylist(data, 0, 25000)
+		_, _ = piecesOfMPD(data, ch)
 		_, _ = parseSegment(data)
 		_, _ = parseObject(data, record.Filed{})
 	})

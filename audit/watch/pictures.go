@@ -21,7 +21,7 @@ func (w *watcher) lookAt(ctx context.Context, s sample) {
 	if body == nil {
 		return // the other reads of this segment are judged for that
 	}
-	file, err := w.playable(ctx, e, s.Init, body)
+	file, err := w.playable(ctx, "/live", e, s.Init, body)
 	if err != nil {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/mp4"
@@ -54,10 +55,10 @@ func (w *watcher) immutable(ctx context.Context, path string) ([]byte, error) {
 	return nil, errOutOfReach
 }
 
-// playable joins a segment to its init segment, and decrypts it as a Clear Key player would.
-func (w *watcher) playable(ctx context.Context, e record.Exchange, initName string, body []byte) ([]byte, error) {
+// playable joins a segment of an output, such as /live, to its init segment, and decrypts it as a Clear Key player would.
+func (w *watcher) playable(ctx context.Context, output string, e record.Exchange, initName string, body []byte) ([]byte, error) {
 	ch := w.cluster.Channels[e.Channel]
-	folder := "/live/" + ch.Name + "/"
+	folder := output + "/" + ch.Name + "/"
 	init, err := w.immutable(ctx, folder+ch.Tracks[e.Track].Name+"/"+initName)
 	if err != nil {
 		return nil, err
@@ -96,7 +97,7 @@ func (w *watcher) unseal(ctx context.Context, b *record.Body, initName string, b
 	if !w.cluster.Channels[b.Channel].Protected || b.Status != http.StatusOK || b.Slot == record.Init {
 		return
 	}
-	clear, err := w.playable(ctx, b.Exchange, initName, body)
+	clear, err := w.playable(ctx, "/live", b.Exchange, initName, body)
 	if errors.Is(err, errOutOfReach) {
 		b.Status, b.Took = 0, w.now()-b.Sent
 	}
@@ -104,6 +105,34 @@ func (w *watcher) unseal(ctx context.Context, b *record.Body, initName string, b
 		b.Problem = err.Error()
 		return
 	}
-	media := hashSamples(clear)
-	b.Media, b.Sealed = media, media != b.Media
+	b.Media, b.Sealed = hashSamples(clear), sealed(body, clear)
+}
+
+// cipherBlock is the least that cbcs encrypts. A frame of silence is shorter.
+const cipherBlock = 16
+
+// sealed reports whether decrypting changed a segment's samples, or none is long enough for that.
+func sealed(body, decrypted []byte) bool {
+	if hashSamples(body) != hashSamples(decrypted) {
+		return true
+	}
+	samples, err := readSamples(decrypted)
+	return err == nil && !slices.ContainsFunc(samples, func(s mp4.FullSample) bool { return len(s.Data) >= cipherBlock })
+}
+
+func readSamples(playable []byte) (all []mp4.FullSample, err error) {
+	file, err := mp4.DecodeFile(bytes.NewReader(playable))
+	if err != nil {
+		return nil, err
+	}
+	for _, segment := range file.Segments {
+		for _, fragment := range segment.Fragments {
+			samples, err := fragment.GetFullSamples(nil)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, samples...)
+		}
+	}
+	return all, nil
 }

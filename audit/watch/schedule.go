@@ -64,16 +64,24 @@ func (d *desk) replay(ctx context.Context, m record.Match) {
 func (d *desk) blackOut(ctx context.Context, channel int32) {
 	ch, user := d.cluster.Channels[channel], record.Users[1]
 	path := "/v1/channels/" + ch.Name
+	trail := 500 * time.Millisecond // "at once" is by the channel's own time, which may be so far behind the clock
+	if ch.Pushed {
+		trail = ch.Segment()
+	}
+	outputs := []string{record.BlackedOut}
+	if _, ok := d.cluster.Outputs[record.Split]; ok {
+		outputs = append(outputs, record.Split)
+	}
 	for sleep(ctx, 2*time.Second+rand.N(10*time.Second)) {
 		from := time.Now()
-		keys := map[string]any{"outputs": []string{record.BlackedOut}}
+		keys, first := map[string]any{"outputs": outputs}, ch.SlotAt(from.Add(-trail))
 		if rand.N(2) == 0 {
 			from = from.Add(7 * time.Second).Truncate(time.Second)
-			keys["from"] = from
+			keys["from"], first = from, ch.SlotAt(from)
 		}
 		until := from.Add(4*time.Second + rand.N(12*time.Second)).Truncate(time.Second)
 		keys["until"] = until
-		d.keepBlackout(channel, ch.SlotAt(from), until, false)
+		d.keepBlackout(channel, first, until, false)
 		d.settle(ctx, user, d.change(http.MethodPost, path+"/blackouts", keys))
 		prolong := rand.N(2) == 0
 		for time.Now().Before(until) && sleep(ctx, time.Second) {

@@ -19,6 +19,7 @@ type channelState struct {
 	oldest, edge int64
 	moved        chan struct{} // closed and replaced when the edge moves
 	entries      map[record.Entry]bool
+	inits        map[[2]int64]string // by track and slot
 }
 
 func (w *watcher) seen(channel int32) (oldest, edge int64) {
@@ -50,6 +51,7 @@ func (w *watcher) startViewers(ctx context.Context) {
 	tracksEach := max(1, mostFollowers/len(w.cluster.Channels)/len(w.packagers))
 	for c, ch := range w.cluster.Channels {
 		w.channels[c].entries, w.channels[c].moved = map[record.Entry]bool{}, make(chan struct{})
+		w.channels[c].inits = map[[2]int64]string{}
 		for i := range min(max(1, mostPollers/len(w.cluster.Channels)), len(w.packagers)) {
 			e := record.Exchange{Node: w.packager(c+i, int32(c)), Channel: int32(c)}
 			track := e
@@ -242,6 +244,9 @@ func (w *watcher) notice(ctx context.Context, m record.Manifest, entries []recor
 		e.Channel = m.Channel
 		if !state.entries[e] {
 			state.entries[e] = true
+			if !e.Part && !e.DASH {
+				state.inits[[2]int64{int64(e.Track), e.Slot}] = e.Init
+			}
 			fresh = append(fresh, record.Sighting{Entry: e, At: m.Got()})
 		}
 	}

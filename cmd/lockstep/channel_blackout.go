@@ -16,7 +16,7 @@ import (
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/client"
 	"lockstep/internal/control/draft"
-	"lockstep/internal/control/raftlog"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
 
@@ -55,7 +55,7 @@ func (c *blackoutStartCmd) Run(ctx context.Context, of *channelCmd) error {
 		due := b.From.Sub(now) < config.MinNotice && (b.Until.IsZero() || !b.Until.Before(cmp.Or(c.Until, now)))
 		return c.From.IsZero() && c.Wait > 0 && due && b.State == draft.BlackoutPending && slices.Equal(b.Outputs, outputs)
 	}
-	for deadline := time.Now().Add(c.Wait); ; raftlog.Pause(ctx, time.Second/4) {
+	for deadline := time.Now().Add(c.Wait); ; timeline.Sleep(ctx, time.Second/4) {
 		listed = api.Blackouts{}
 		err = of.callBlackouts(ctx, c.Name, client.Request{Method: http.MethodGet}, &listed)
 		switch {

@@ -13,6 +13,6 @@ type encoderCmd struct{ nodeFlags }
 
 func (c *encoderCmd) Run(ctx context.Context, log *slog.Logger) error {
 	return c.run(ctx, log, "encoder", func(ctx context.Context, n *controlnode.Node) error {
-		return encodernode.RunWith(ctx, n.Live(), n, synthetic.Options{Name: n.Name, Log: n.Log})
+		return encodernode.Run(ctx, n.Live(), n, synthetic.Options{Name: n.Name, Log: n.Log})
 	})
 }

@@ -30,13 +30,13 @@ func (c *loadCmd) Run(ctx context.Context) error {
 	}
 	return c.print(load, func() error {
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NODE\tON AIR\tCHANNELS\tCORES\tIN USE\tSTALLED\tBOOKED\tDISK BOOKED\tTROUBLE")
+		fmt.Fprintln(table, "NODE\tON AIR\tCHANNELS\tCORES\tIN USE\tSTALLED\tLOCKED\tBOOKED\tDISK BOOKED\tTROUBLE")
 		for _, n := range load.Nodes {
 			var disk string
 			if n.Disk > 0 {
 				disk = humanize.Bytes(uint64(n.BookedDisk)) + " of " + humanize.Bytes(uint64(n.Disk))
 			}
-			fmt.Fprintf(table, "%s\t%d\t%d\t%.3g\t%.2f\t%.0f%%\t%.2f\t%s\t%s\n", n.Name, n.OnAir, n.Channels, n.Cores, n.BusyCores, 100*n.Stalled, n.BookedCores, disk, n.Trouble)
+			fmt.Fprintf(table, "%s\t%d\t%d\t%.3g\t%.2f\t%.0f%%\t%.0f%%\t%.2f\t%s\t%s\n", n.Name, n.OnAir, n.Channels, n.Cores, n.BusyCores, 100*n.Stalled, 100*n.Locked, n.BookedCores, disk, n.Trouble)
 		}
 		if len(load.Forecast) > 0 {
 			fmt.Fprintln(table, "\nSHORT FROM\tPLACE\tROLE\tHAS\tNEEDS\tBOOKED\tPEAK AT")

@@ -128,7 +128,7 @@ func recoveryState(s recovery.Store) string {
 		return "forgot, and is waiting: it has no plan"
 	case s.Err != nil:
 		return fmt.Sprint("out of reach: ", s.Err)
-	case s.Said.HoldsBack:
+	case s.Said.AwaitsWitness:
 		return "holds back from older slots that another node may know"
 	case s.Said.LostState:
 		return "forgot, and is waiting: " + cmp.Or(s.Said.Reason, "it votes on live slots or has retired, but older ones lack its vote")

@@ -81,7 +81,7 @@ func (f flags) measure(kib int) error {
 	for _, site := range cluster.Config.Sites {
 		for _, e := range site.Encoders {
 			group.Go(func() error {
-				return encodernode.RunWith(ctx, config.Fixed(cluster.Config), nil, synthetic.Options{Name: e.Name, MinPart: minPart, Log: log})
+				return encodernode.Run(ctx, config.Fixed(cluster.Config), nil, synthetic.Options{Name: e.Name, MinPart: minPart, Log: log})
 			})
 		}
 	}

@@ -41,7 +41,7 @@ func (t *session) followArchived(ctx context.Context) {
 	var cursor catalog.Cursor
 	misses := map[string]int{}
 	t.archived.ActFor(map[string]bool{t.packager: true})
-	for again := true; again; again = sleep(ctx, followArchivedEvery) {
+	for again := true; again; again = timeline.Sleep(ctx, followArchivedEvery) {
 		changes, err := t.control.ArchivedChannels(ctx, cursor)
 		if err != nil {
 			continue // the node's status says that it does not hear the log
@@ -74,7 +74,7 @@ func (t *session) isWell(ctx context.Context, packager string) bool {
 // visitArchived makes the visits that are due. A channel's record comes from a member, so there are none without a quorum.
 func (t *session) visitArchived(ctx context.Context) {
 	withTakedowns := map[string]*spans.Archive{} // these know when each was last gone over
-	for sleep(ctx, roundEvery) {
+	for timeline.Sleep(ctx, roundEvery) {
 		if !t.confirmed() || t.trouble.Load() != nil {
 			continue
 		}

@@ -129,7 +129,7 @@ func withinBudget(ctx context.Context, budget *semaphore.Weighted, ch *config.Ch
 func (d *channelWorker) record(ctx context.Context) {
 	defer d.recorder.Close()
 	yield := yielding{turns: &d.yieldingTurns}
-	for pause, failures := time.Duration(0), 0; sleep(ctx, pause); {
+	for pause, failures := time.Duration(0), 0; timeline.Sleep(ctx, pause); {
 		var (
 			more, ended bool
 			err         error
@@ -146,7 +146,7 @@ func (d *channelWorker) record(ctx context.Context) {
 			more, err = d.recorder.Turn(ctx, ch)
 			if head := d.recorder.Head(); head != nil {
 				ended = head.To >= ch.End
-				d.Witness(ch.Start(head.To))
+				d.NoteDecided(ch.Start(head.To))
 			}
 		})
 		release()
@@ -154,7 +154,7 @@ func (d *channelWorker) record(ctx context.Context) {
 			return
 		}
 		// Finding the work done by the second owner does not show that this packager could do it.
-		if err == nil && (wasWell || more || ended) {
+		if isWell := wasWell || more || ended; err == nil && isWell {
 			d.stalledSince.Store(0)
 		}
 		d.noteTurn(err, timeline.Mono()-began)

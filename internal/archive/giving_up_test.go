@@ -266,7 +266,7 @@ func TestVerifyAndTheListMissTheLostEndOfARecording(t *testing.T) {
 	}
 }
 
-func TestASpanThatComesBackAfterItWasGivenUpIsOwedAgainOnceEveryMemberKnowsHow(t *testing.T) {
+func TestASpanThatComesBackAfterItWasGivenUpIsOwedAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:1]
 		w.recordAndArchive("a1")
@@ -275,14 +275,9 @@ func TestASpanThatComesBackAfterItWasGivenUpIsOwedAgainOnceEveryMemberKnowsHow(t
 		w.log.commit(catalog.Command{Abandon: &catalog.Abandon{Region: "a", Channel: w.ch.Name, Missing: w.grid().Times(reconcile.Range(w.spanAt(3), w.spanAt(4)))}})
 		w.run(8 * spanTime)
 		w.expectAlarm("a", false)
-		w.log.hasOldMember.Store(true)
 		for key, content := range backup {
 			w.must(os.WriteFile(w.path("a", key), []byte(content), 0o600))
 		}
-		if w.run(8 * spanTime); len(w.log.Catalog().GivenUp("a", w.ch.Name)) == 0 {
-			t.Error("the log has taken a command that one of its members would apply otherwise")
-		}
-		w.log.hasOldMember.Store(false)
 		w.run(8 * spanTime)
 		w.removeSpan("a", 3)
 		w.run(8 * spanTime)

@@ -36,7 +36,7 @@ const (
 // collectLate asks each store which channels have late copies for this archive, and records those. When there are none,
 // which is nearly always, that costs one small request to a store and nothing for a channel.
 func (t *session) collectLate(ctx context.Context) {
-	for sleep(ctx, late.AskEvery) {
+	for timeline.Sleep(ctx, late.AskEvery) {
 		owned, unowned := t.storesWithLate(ctx)
 		var channels errgroup.Group
 		channels.SetLimit(lateChannelsAtOnce)
@@ -161,7 +161,7 @@ func (t *session) compareLate(ctx context.Context) {
 		until  time.Duration // when the next is due
 	}
 	last := map[*channelWorker]comparison{}
-	for sleep(ctx, late.AskEvery) {
+	for timeline.Sleep(ctx, late.AskEvery) {
 		workers := *t.channelWorkers.Load()
 		maps.DeleteFunc(last, func(d *channelWorker, _ comparison) bool { return workers[d.channel.Load().Name] != d })
 		for _, name := range slices.Sorted(maps.Keys(workers)) {

@@ -203,7 +203,7 @@ func TestRetentionDeletesTheLateCopiesThatAreNotHeld(t *testing.T) {
 			return nil
 		})
 		for range 2 * spansPerLateComparison { // which must not bring them back
-			w.packagers["a1"].Witness(w.ch.Start(w.ch.SlotAt(timeline.Now().Wall)))
+			w.packagers["a1"].NoteDecided(w.ch.Start(w.ch.SlotAt(timeline.Now().Wall)))
 			w.run(spanTime)
 		}
 		w.expectLate("a", w.spanAt(3))

@@ -38,11 +38,11 @@ type Log interface {
 	KeepImage(ctx context.Context, archive blob.Store, last chain.Position) (chain.Position, error)
 }
 
-// Witness says that a slot which ends at this time has been decided, on any channel.
-func (a *Archive) Witness(end time.Time) { raise(&a.newest, end) }
+// NoteDecided says that a slot which ends at this time has been decided, on any channel.
+func (a *Archive) NoteDecided(end time.Time) { raise(&a.newest, end) }
 
-// WitnessMedia says that such a slot has media, so that a source has borne its time out.
-func (a *Archive) WitnessMedia(end time.Time) { raise(&a.aired, end) }
+// NoteAired says that such a slot has media, so that a source has borne its time out.
+func (a *Archive) NoteAired(end time.Time) { raise(&a.aired, end) }
 
 func raise(latest *atomic.Int64, to time.Time) {
 	for known := latest.Load(); to.UnixMilli() > known && !latest.CompareAndSwap(known, to.UnixMilli()); {
@@ -80,7 +80,7 @@ func (a *Archive) tell(ctx context.Context) {
 		told   catalog.Progress
 		toldAt time.Duration
 	)
-	for sleep(ctx, tickEvery) {
+	for timeline.Sleep(ctx, tickEvery) {
 		var p catalog.Progress
 		if t := a.session.Load(); t != nil {
 			p = *t.progress.Load()
@@ -122,7 +122,7 @@ func (t *session) sumProgress() *catalog.Progress {
 func (t *session) keepImage(ctx context.Context) {
 	var kept chain.Position
 	var tookBefore time.Duration
-	for pause := tickEvery; sleep(ctx, pause); {
+	for pause := tickEvery; timeline.Sleep(ctx, pause); {
 		pause = maxBackoff
 		region, _ := regionOf(t.config.Current(), t.packager)
 		if t.trouble.Load() != nil || !t.keepsImage(ctx, region) {

@@ -62,7 +62,7 @@ type colleague struct {
 }
 
 func (t *session) ask(ctx context.Context, c *colleague) {
-	for again := true; again; again = sleep(ctx, time.Duration(c.every.Load())) {
+	for again := true; again; again = timeline.Sleep(ctx, time.Duration(c.every.Load())) {
 		answer, err := t.askStuck(ctx, c.Packager, time.Duration(c.every.Load()))
 		if err != nil {
 			c.misses.Add(1)
@@ -114,7 +114,7 @@ func (t *session) assign(ctx context.Context, running *sync.WaitGroup) error {
 		region, _ := regionOf(cluster, t.packager)
 		own, next := t.divide(cluster, region)
 		colleagues = t.keepAsking(asking, running, colleagues, next, max(t.shortestSpan(cluster)/4, minAskEvery))
-		for again := true; again; again = sleep(ctx, tickEvery) && t.config.Current() == cluster {
+		for again := true; again; again = timeline.Sleep(ctx, tickEvery) && t.config.Current() == cluster {
 			t.keepChannelWorkers(ctx, running, own, t.covered(colleagues))
 			t.assignedUnder.Store(serial)
 			t.assignedBy.Store(cluster.Edition)

@@ -13,7 +13,7 @@ import (
 // watchReadable finds out whether the channel's recordings can be read, which the ownership record does not show. It looks only
 // while other work fails. Such a failure proves nothing by itself: the cause may be a full disk, a store or another region.
 func (d *channelWorker) watchReadable(ctx context.Context) {
-	for sleep(ctx, timeline.OnBeat(d.spanTime()/2, d.beat())) {
+	for timeline.Sleep(ctx, timeline.OnBeat(d.spanTime()/2, d.beat())) {
 		d.mu.Lock()
 		failing := cmp.Or(d.failure, d.obstacle, d.setback) != nil
 		d.mu.Unlock()

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/archive/spans"
 	"lockstep/internal/archive/worker"
 	"lockstep/internal/control/catalog"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
 
@@ -38,7 +39,7 @@ func (t *session) regain(ctx context.Context, g reconcile.Grid, rules *catalog.S
 // followRegained looks at once through a channel of which a viewer has played what nobody owes, since its owner may not for
 // a day. It also drops the reports that the catalog has taken, or never will.
 func (t *session) followRegained(ctx context.Context) {
-	for sleep(ctx, tickEvery) {
+	for timeline.Sleep(ctx, tickEvery) {
 		for name := range t.playedUnowed.Range {
 			if t.regainAll(ctx, name.(string)) == nil {
 				t.playedUnowed.Delete(name)

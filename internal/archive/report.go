@@ -51,13 +51,13 @@ func (d *channelWorker) holdings() (channelReport, bool) {
 
 	h := channelReport{grid: d.grid(ch), terms: status.Report.Terms}
 	h.Below = ch.End
-	h.Verifies, h.Verified = true, status.Report.Held.Union(written)
+	h.Verified = status.Report.Held.Union(written)
 	if duty.Keeps != catalog.Forever {
 		h.Keeps = duty.Keeps
 	}
 	end, _ := d.recorder.End()
 	awaited := status.Awaited.Minus(written).Minus(reconcile.Range(0, min(d.live.LowWatermark(ch), end)))
-	if h.terms.Serial == 0 { // a store of the last release takes the one slot to speak for the history too
+	if h.terms.Serial == 0 { // with no terms, a store takes the one slot to speak for the history too
 		awaited = awaited.Union(status.Missing)
 	}
 	if len(awaited) > 0 {

@@ -141,7 +141,7 @@ func TestAnEndedChannelLosesItsMediaAndIsNotRecordedAgain(t *testing.T) {
 		w.endAfter(4)
 		p := w.start("a1")
 		w.run(20 * spanTime)
-		p.Witness(time.Now()) // as a channel that runs on would
+		p.NoteDecided(time.Now()) // as a channel that runs on would
 		w.run(4 * spanTime)
 		w.stop("a1")
 		w.start("a1")
@@ -168,7 +168,7 @@ func TestAShorterRetentionWaitsADayOrForAnOperator(t *testing.T) {
 			w.stop("a1")
 			p := w.start("a1") // which never saw the old value
 			w.run(3 * spanTime)
-			p.Witness(time.Now())
+			p.NoteDecided(time.Now())
 			w.run(3 * spanTime)
 			if w.expectWhole("a"); p.Status().Retention.Pending != testRetention || p.KeptFrom(w.ch) != w.ch.First {
 				w.t.Fatalf("%+v", p.Status())
@@ -179,7 +179,7 @@ func TestAShorterRetentionWaitsADayOrForAnOperator(t *testing.T) {
 				w.run(catalog.Notice)
 			}
 			p = w.start("a1")
-			p.Witness(time.Now())
+			p.NoteDecided(time.Now())
 			if w.run(3 * spanTime); w.verify("a", false).From == w.ch.First {
 				w.t.Errorf("nothing was deleted: %+v", p.Status())
 			}
@@ -230,7 +230,7 @@ func TestRetentionMakesRoomOnADiskThatTakesNotEvenItsMark(t *testing.T) {
 			return err
 		})
 		for range 12 {
-			w.packagers["a1"].Witness(time.Now()) // as the stores' decisions do
+			w.packagers["a1"].NoteDecided(time.Now()) // as the stores' decisions do
 			w.run(spanTime)
 		}
 		if w.now()-w.below("a") > 3*testSpan {
@@ -256,7 +256,7 @@ func TestAnEndedChannelsLastSpanStaysDeletedThoughTheStoresHaveIt(t *testing.T) 
 			}
 		}
 		w.run(testRetention)
-		p.Witness(time.Now())
+		p.NoteDecided(time.Now())
 		expectNoMedia(12 * spanTime)
 		w.restore("a", backup)
 		expectNoMedia(time.Hour + spanTime)
@@ -273,7 +273,7 @@ func TestAPackagerWithNothingOnAirTakesTheTimeFromTheLog(t *testing.T) {
 		if r := w.verify("a", false); r.From != w.ch.First {
 			w.t.Fatalf("with only its clock to go by: %+v", r)
 		}
-		w.start("b1").Witness(time.Now()) // of a channel that a1 does not follow
+		w.start("b1").NoteDecided(time.Now()) // of a channel that a1 does not follow
 		w.run(3 * spanTime)
 		w.expectKept("a", w.ch.First, w.span(1), false)
 	})
@@ -286,8 +286,8 @@ func TestANewArchiveIsHealthyOnAChannelThatHasExpiredEverywhere(t *testing.T) {
 		w.endAfter(4)
 		w.start("a1", "b1")
 		w.run(14 * spanTime)
-		w.packagers["a1"].Witness(time.Now())
-		w.packagers["b1"].Witness(time.Now())
+		w.packagers["a1"].NoteDecided(time.Now())
+		w.packagers["b1"].NoteDecided(time.Now())
 		w.run(3 * spanTime)
 		addC(0)
 		p := w.start("c1")
@@ -310,7 +310,7 @@ func TestDeletingStopsAtTheNextSpanOnceThePackagerHearsOfASuspension(t *testing.
 		w.log.noBarriers.Store(true)
 		p := w.start("b1", "a1")
 		w.run(20 * spanTime)
-		p.Witness(time.Now()) // another channel is on air
+		p.NoteDecided(time.Now()) // another channel is on air
 		w.run(2 * spanTime)
 		w.expectKept("a", w.ch.First, w.ch.End, true)
 

@@ -133,7 +133,7 @@ func TestADroppedHoldLapsesOnlyAfterItsNotice(t *testing.T) {
 		w.run(10 * spanTime)
 		w.restartWith(func(ch *config.Channel) { ch.Holds = nil })
 		a := w.packagers["a1"]
-		a.Witness(time.Now().Add(time.Hour)) // another channel goes on
+		a.NoteDecided(time.Now().Add(time.Hour)) // another channel goes on
 		w.run(10 * spanTime)
 		w.expectKept("a", w.ch.First, w.spanAt(2), false)
 		w.expectKept("a", w.spanAt(2), w.ch.End, true)
@@ -347,7 +347,7 @@ func (w *world) runBesideAnotherChannel(spans int) {
 	for range spans {
 		w.run(spanTime)
 		for _, p := range w.packagers {
-			p.Witness(time.Now())
+			p.NoteDecided(time.Now())
 		}
 	}
 }

@@ -108,7 +108,7 @@ func (t *session) run(ctx context.Context) error {
 	running.Go(func() { end(t.vouch(ctx)) })
 	running.Go(func() { t.watchNeighbours(ctx) })
 	running.Go(func() {
-		for sleep(ctx, lookAtFormerEvery) {
+		for timeline.Sleep(ctx, lookAtFormerEvery) {
 			t.lookAtFormer(ctx)
 		}
 	})
@@ -149,7 +149,7 @@ func (t *session) vouch(ctx context.Context) error {
 	}
 	defer withdrawAllBut(nil)
 	defer t.tellUnreadable(unreadable, nil)
-	for sleep(ctx, tickEvery) {
+	for timeline.Sleep(ctx, tickEvery) {
 		cluster, held, untold := t.config.Current(), map[*channelWorker]channelReport{}, false
 		var lacking []*channelWorker
 		for _, d := range *t.channelWorkers.Load() {
@@ -157,7 +157,8 @@ func (t *session) vouch(ctx context.Context) error {
 				lacking = append(lacking, d)
 			} else if h, ok := d.holdings(); ok {
 				whole, before := told[d]
-				held[d], untold = h, untold || !before || !whole && h.upToDate
+				isNews := !before || !whole && h.upToDate
+				held[d], untold = h, untold || isNews
 			}
 		}
 		withdrawAllBut(held)
@@ -290,13 +291,14 @@ func (t *session) healOne(ctx context.Context, harm repair.Harm) error {
 }
 
 func (t *session) sweep(ctx context.Context) {
-	for again := true; again; again = sleep(ctx, sweepEvery) {
+	for again := true; again; again = timeline.Sleep(ctx, sweepEvery) {
 		sweeping, cancel := context.WithTimeout(ctx, record.StallTimeout)
 		err := t.writer.Store.Sweep(sweeping)
 		cancel()
 		keepsVersions := errors.Is(err, blob.ErrKeepsVersions)
 		t.keepsVersions.Store(keepsVersions)
-		if t.freesNothing() || err != nil && !keepsVersions && ctx.Err() == nil {
+		hasFailed := err != nil && !keepsVersions && ctx.Err() == nil
+		if t.freesNothing() || hasFailed {
 			t.complain("space is not being freed", err)
 		}
 	}
@@ -308,14 +310,3 @@ func (a *Archive) grid(ch *config.Channel) reconcile.Grid {
 
 // asDecided returns a channel with the end that was decided, whatever this node's file says.
 func (a *Archive) asDecided(ch *config.Channel) *config.Channel { return ch.EndingAt(a.live.End(ch)) }
-
-// sleep reports whether it slept for all of d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

@@ -61,11 +61,11 @@ func TestRecordingsThatTheCatalogDidNotKnowAreSparedUntilConfirmed(t *testing.T)
 
 				w.log, w.region("a").Archive.Retention = &book{w: w}, testRetention
 				p := w.start("a1")
-				if w.runBesideAnotherChannel(6); !w.hasOldSpan("a") || p.Status().SparedUntil.IsZero() {
+				if w.runBesideAnotherChannel(6); !w.hasOldSpan("a") || p.Status().ReprievedUntil.IsZero() {
 					w.t.Fatalf("it is not spared: %+v", p.Status())
 				}
 				w.confirmRetention("a")
-				if w.runBesideAnotherChannel(3); w.hasOldSpan("a") || !p.Status().SparedUntil.IsZero() {
+				if w.runBesideAnotherChannel(3); w.hasOldSpan("a") || !p.Status().ReprievedUntil.IsZero() {
 					w.t.Errorf("it is still spared: %+v", p.Status())
 				}
 			})

@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
 
@@ -52,7 +53,7 @@ func (a *Archive) checkNeighbours(ctx context.Context, ours ownership.ID) error 
 
 // watchNeighbours keeps t.split up to date.
 func (t *session) watchNeighbours(ctx context.Context) {
-	for again := true; again; again = sleep(ctx, max(t.shortestSpan(t.config.Current())/4, minAskEvery)) {
+	for again := true; again; again = timeline.Sleep(ctx, max(t.shortestSpan(t.config.Current())/4, minAskEvery)) {
 		t.split.Store(new(t.checkNeighbours(ctx, t.writer.Claim.ID)))
 	}
 }

@@ -35,8 +35,8 @@ type Status struct {
 	ExpiryWaits bool `json:"expiry_waits,omitempty"`
 	// KeptFor names a region that is not known to have recordings which have expired here. They stay until it does.
 	KeptFor string `json:"kept_for,omitempty"`
-	// SparedUntil is when deleting begins in an archive that was found with recordings.
-	SparedUntil time.Time `json:"spared_until,omitzero"`
+	// ReprievedUntil is when deleting begins in an archive that was found with recordings.
+	ReprievedUntil time.Time `json:"spared_until,omitzero"`
 	// Departures is the regions that have left the plan with recordings that no other keeps.
 	Departures []catalog.Departure `json:"departures,omitempty"`
 
@@ -141,8 +141,8 @@ func (t *session) describeRules(status *Status) {
 	}
 	status.Retention, status.Suspended = rules.InForce(region, ""), rules.Suspended
 	status.Departures = rules.Departures()
-	if until := rules.SparedUntil(region); until != 0 {
-		status.SparedUntil = until.UTC()
+	if until := rules.ReprievedUntil(region); until != 0 {
+		status.ReprievedUntil = until.UTC()
 	}
 	for _, name := range slices.Sorted(maps.Keys(rules.Channels)) {
 		if rules.Releasing(region, name) && t.config.Current().Channel(name) != nil {

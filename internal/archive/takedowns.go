@@ -37,7 +37,7 @@ func (a *Archive) Erased() config.Takedowns {
 // gone over again after settleTime. Only a pass that then finds nothing is noted in the archive as the last.
 func (t *session) erase(ctx context.Context) {
 	erasures := map[config.Takedown]*erasure{}
-	for sleep(ctx, eraseEvery) {
+	for timeline.Sleep(ctx, eraseEvery) {
 		for _, takedown := range t.config.Takedowns() {
 			d, e := (*t.channelWorkers.Load())[takedown.Channel], erasures[takedown]
 			if e != nil && (e.done || timeline.Mono() < e.next) || d == nil && !t.archived.Has(takedown.Channel) {

@@ -156,7 +156,7 @@ func TestAnArchiveFromBeforeClaimsWaitsOnlyForARetentionThatWouldDeleteSomething
 			p := w.start("a1")
 			w.run(spanTime)
 			w.importCatalog()
-			if w.run(2 * spanTime); (p.Status().Retention.Pending != 0) != waits || p.Status().SparedUntil.IsZero() == waits {
+			if w.run(2 * spanTime); (p.Status().Retention.Pending != 0) != waits || p.Status().ReprievedUntil.IsZero() == waits {
 				w.t.Errorf("with %v: %+v", retention, p.Status())
 			}
 		})
@@ -182,7 +182,7 @@ func TestAnImportSparesABlindClaimOnlyIfTheReleaseBeforeStillDid(t *testing.T) {
 			w.must(os.WriteFile(w.path("a", "_archive/claim.json"), text, 0o600))
 			time.Sleep(time.Until(start.Add(c.importedAfter)))
 			w.importCatalog()
-			spared := w.log.Catalog().SparedUntil("a") != 0
+			spared := w.log.Catalog().ReprievedUntil("a") != 0
 			if spared != c.spared {
 				w.t.Errorf("%s: spared is %v", name, spared)
 			}

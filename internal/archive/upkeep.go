@@ -24,7 +24,7 @@ import (
 // pagesPerSecond is the pace at which a packager lists long histories. A page is a listing of each track, and of the indexes.
 const pagesPerSecond = 10
 
-const heldUp = "repairing or deleting is held up and is retried"
+const upkeepBlocked = "repairing or deleting is held up and is retried"
 
 func (t *session) newWorker(archive worker.Archive, log worker.Log) *worker.Worker {
 	return &worker.Worker{Region: t.region.Name, ArchiveID: uint64(t.writer.Claim.ID), Archive: archive, Log: log, Logger: t.log}
@@ -127,7 +127,7 @@ func (d *channelWorker) keepUp(ctx context.Context, archive *spans.Archive) {
 	scrub := &repair.Scrub{Repairer: d.repairer}
 	// Channels start together, and would otherwise all list a page in the same span of every few.
 	stepAt, steps := timeline.Mono()+rand.N(d.spanTime()), int(uint16(d.channel.Load().ID()))
-	for pause, failures := timeline.OnBeat(1, d.beat()), 0; sleep(ctx, pause); {
+	for pause, failures := timeline.OnBeat(1, d.beat()), 0; timeline.Sleep(ctx, pause); {
 		end, resumed := d.recorder.End()
 		if pause = d.untilNextLook(); !resumed {
 			continue
@@ -139,7 +139,7 @@ func (d *channelWorker) keepUp(ctx context.Context, archive *spans.Archive) {
 			}
 			stepAt, steps = max(stepAt, now-d.spanTime())+d.spanTime(), steps+1
 			d.stepScrub(ctx, ch, scrub)
-			d.grumble(heldUp, d.regain(ctx, d.grid(ch), d.viewersCatalog(ch.Name), d.worker.Status().Whole))
+			d.grumble(upkeepBlocked, d.regain(ctx, d.grid(ch), d.viewersCatalog(ch.Name), d.worker.Status().Whole))
 		}
 
 		more, err := d.workerTurn(ctx, ch, end)
@@ -195,7 +195,7 @@ func (d *channelWorker) stepScrub(ctx context.Context, ch *config.Channel, scrub
 	harmed, err := scrub.Step(ctx, ch, d.worker.Status().Whole)
 	d.worker.Doubt(harmed)
 	if ctx.Err() == nil {
-		d.grumble(heldUp, err)
+		d.grumble(upkeepBlocked, err)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -212,7 +212,7 @@ func (d *channelWorker) noteUpkeep(ch *config.Channel, scrub *repair.Scrub, err 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	hole := cmp.Or(lost, findings.LostInit, describeLateLoss(d.lostLate.Intersect(owed)))
-	d.grumble(heldUp, err)
+	d.grumble(upkeepBlocked, err)
 	if text(hole) != text(d.hole) {
 		d.grumble("recordings are missing", hole)
 	}

@@ -19,13 +19,12 @@ import (
 
 // book is the world's control log: a real catalog and its leader's tally, in memory.
 type book struct {
-	w            *world
-	down         atomic.Bool // it has no quorum
-	noBarriers   atomic.Bool // it has lost that, and the packagers have yet to notice
-	hasOldMember atomic.Bool
-	notBegun     bool        // the cluster has been upgraded, and not imported
-	deaf         atomic.Bool // packagers' progress does not reach it
-	copyImage    func()      // if it is set, the state has changed at each KeepImage
+	w          *world
+	down       atomic.Bool // it has no quorum
+	noBarriers atomic.Bool // it has lost that, and the packagers have yet to notice
+	notBegun   bool        // the cluster has been upgraded, and not imported
+	deaf       atomic.Bool // packagers' progress does not reach it
+	copyImage  func()      // if it is set, the state has changed at each KeepImage
 
 	mu       sync.Mutex
 	state    catalog.State
@@ -111,7 +110,6 @@ func (s share) Tell(_ context.Context, p catalog.Progress) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.tally.Hear(p)
-	s.tally.TakesRestored = !s.hasOldMember.Load()
 	for _, c := range s.tally.Due(&s.state, running, time.Now()) {
 		_ = s.state.Apply(c, time.Now()) // a refusal is no fault
 	}

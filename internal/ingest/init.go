@@ -70,13 +70,10 @@ func (e *encoding) published(gate config.Gate, delay int64) ([]byte, outcome.Dig
 	if e.ColourWasMissed && !gate.Writes(outcome.Recorded) { // a store of c35a30af would take its own encoder for another format
 		colour = cmaf.Colour{}
 	}
-	if delay == 0 && colour == e.Colour && gate.Writes(outcome.Corrected) {
+	if delay == 0 && colour == e.Colour {
 		return e.canonical, e.digest
 	}
 	segment, _ := cmaf.Restated(e.canonical, e.timescale, delay, colour) // it has been through once
-	if !gate.Writes(outcome.Corrected) {
-		segment = cmaf.WithEightBitSlate(segment)
-	}
 	return segment, outcome.DigestOf(segment)
 }
 

@@ -13,7 +13,7 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-func TestAnInitSegmentAsksForATenBitSlateOnlyOnceEveryPackagerMakesOne(t *testing.T) {
+func TestAnInitSegmentAsksForATenBitSlateOnEitherSideOfTheGate(t *testing.T) {
 	grid, _ := timeline.NewGrid(timeline.NewRatio(2, 1), timeline.NewRatio(25, 1), timeline.Ratio{}, 0)
 	sent := slate.Track{Grid: grid, Width: 640, Height: 360}.Coded("hevc", 0)
 	sent.Like.TenBitSlate = true
@@ -21,11 +21,11 @@ func TestAnInitSegmentAsksForATenBitSlateOnlyOnceEveryPackagerMakesOne(t *testin
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, v := range []outcome.Version{outcome.Presented, outcome.Corrected} {
+	for _, v := range []outcome.Version{outcome.OldestPeer, outcome.Newest} {
 		prompt, _ := e.published(config.GateAt(v), 0)
 		late, _ := e.published(config.GateAt(v), grid.FrameTicks)
 		for i, segment := range [][]byte{prompt, late, e.announced(config.GateAt(v))} {
-			if in, err := cmaf.ParseInit(segment); err != nil || in.TenBitSlate != (v == outcome.Corrected) {
+			if in, err := cmaf.ParseInit(segment); err != nil || !in.TenBitSlate {
 				t.Errorf("in version %d, init segment %d has TenBitSlate %v: %v", v, i, in.TenBitSlate, err)
 			}
 		}

@@ -47,7 +47,7 @@ type ProgressSource struct {
 	ignoredAt           time.Duration // of the last frame in that time
 	tracks              []debtor
 
-	holds       [][]time.Duration // by track: since when each request has waited for the store, oldest first
+	waits       [][]time.Duration // by track: since when each request has waited for the store, oldest first
 	retriesBy   time.Duration     // when the encoder has had time to go on from the last long wait for the store
 	saidStalled bool              // in the last progress report
 	resumedAt   time.Duration     // when the last stall ended; 0 before one has
@@ -243,8 +243,8 @@ func (f *ProgressSource) state(s Store, ch *config.Channel, now timeline.Instant
 		if !f.clock.Anchored() && d.mediaTime != 0 {
 			recent.From = min(current, d.head) - kept
 		}
-		if i < len(f.holds) && len(f.holds[i]) > 0 {
-			d.excuse(ch, f.holds[i][0], now.Mono) // d is a copy
+		if i < len(f.waits) && len(f.waits[i]) > 0 {
+			d.excuse(ch, f.waits[i][0], now.Mono) // d is a copy
 		}
 		switch {
 		case asOf < max(d.resendsBy, d.retriesBy):

@@ -67,8 +67,8 @@ func (t *Track) hearRun(name string) *run {
 	}
 	if len(t.runs) == store.MaxRuns {
 		// Names that have brought no media go first, so that refused requests cost a running encoder nothing.
-		spare := max(0, slices.IndexFunc(t.runs, func(r *run) bool { return r.placed == nil }))
-		t.runs = slices.Delete(t.runs, spare, spare+1)
+		evicted := max(0, slices.IndexFunc(t.runs, func(r *run) bool { return r.placed == nil }))
+		t.runs = slices.Delete(t.runs, evicted, evicted+1)
 	}
 	t.runs = append(t.runs, heard)
 	return heard

@@ -10,29 +10,29 @@ import (
 // A track that is overdue is taken to have lost its slot. That is wrong in two cases, in which the slot is only delayed:
 // the store has kept the encoder waiting, or the whole encoder has stalled. The second counts only if the first has caused it, or the channel has wait_for_encoder.
 
-// longHold is a wait after which an encoder may have timed out or queued other slots, and may send those in any order.
-func longHold(ch *config.Channel) time.Duration { return ch.SegmentDuration() * 3 / 4 }
+// longWait is a wait after which an encoder may have timed out or queued other slots, and may send those in any order.
+func longWait(ch *config.Channel) time.Duration { return ch.SegmentDuration() * 3 / 4 }
 
-// hold notes that a track's encoder is waiting for the store, and so may be unable to send more.
-func (f *ProgressSource) hold(track int, now time.Duration) {
+// beginWait notes that a track's encoder is waiting for the store, and so may be unable to send more.
+func (f *ProgressSource) beginWait(track int, now time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for len(f.holds) <= track {
-		f.holds = append(f.holds, nil)
+	for len(f.waits) <= track {
+		f.waits = append(f.waits, nil)
 	}
-	f.holds[track] = append(f.holds[track], now)
+	f.waits[track] = append(f.waits[track], now)
 }
 
-// release ends a hold that began at since, and gives the track back the time that it has lost by it.
+// release ends a wait that began at since, and gives the track back the time that it has lost by it.
 func (f *ProgressSource) release(ch *config.Channel, track int, since, now time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	i := slices.Index(f.holds[track], since)
-	f.holds[track] = slices.Delete(f.holds[track], i, i+1)
+	i := slices.Index(f.waits[track], since)
+	f.waits[track] = slices.Delete(f.waits[track], i, i+1)
 	if track < len(f.tracks) {
 		f.tracks[track].excuse(ch, since, now)
 	}
-	if now-since >= longHold(ch) {
+	if now-since >= longWait(ch) {
 		f.retriesBy = now + patience(ch)
 	}
 }
@@ -42,7 +42,7 @@ func (d *debtor) excuse(ch *config.Channel, since, now time.Duration) {
 	if since < d.dueBy {
 		d.dueBy = max(d.dueBy, min(d.dueBy+now-since, now+patience(ch)))
 	}
-	if now-since >= longHold(ch) && since < max(d.dueBy, d.retriesBy) {
+	if now-since >= longWait(ch) && since < max(d.dueBy, d.retriesBy) {
 		d.retriesBy = now + patience(ch)
 	}
 }
@@ -72,8 +72,8 @@ func (f *ProgressSource) isStalled(ch *config.Channel, now time.Duration) bool {
 
 // keptWaiting reports whether the encoder has long been waiting for the store, or has yet to have time to go on from that.
 func (f *ProgressSource) keptWaiting(ch *config.Channel, now time.Duration) bool {
-	isLong := func(since []time.Duration) bool { return len(since) > 0 && now-since[0] >= longHold(ch) }
-	return now < f.retriesBy || slices.ContainsFunc(f.holds, isLong)
+	isLong := func(since []time.Duration) bool { return len(since) > 0 && now-since[0] >= longWait(ch) }
+	return now < f.retriesBy || slices.ContainsFunc(f.waits, isLong)
 }
 
 // isSilent reports whether the encoder has missed a turn on every track. That shows before any of those tracks is overdue.

@@ -271,7 +271,8 @@ func (t *Track) deliver(host Host, d *delivery) {
 		d.err, t.early = nil, append(t.early, d)
 		return
 	}
-	if d.err == nil && !d.passed && d.outside && !d.copy.Value.Digest.IsZero() { // see Digesting
+	isFromOutside := d.outside && !d.passed
+	if d.err == nil && isFromOutside && !d.copy.Value.Digest.IsZero() { // see Digesting
 		host.Kept(d.ref, d.copy)
 	}
 	d.settle()

@@ -40,21 +40,21 @@ type Request struct {
 // site's clock needs the frames' times, and a stream's later slots may fare better.
 type Upload struct {
 	Request
-	config      *config.Track
-	body        body
-	encoding    *encoding
-	run         *run
-	placer      *placer
-	handed      bool // the body is a handover
-	holding     bool // see hold
-	heldSince   time.Duration
-	sentInit    []byte // its last, until the other stores are told
-	isNewInit   bool   // they may know of another
-	hadMedia    bool
-	lastSlot    timeline.Slot // of that media
-	incarnation Incarnation   // the last one that was told something; nil if none was
-	stream      bool          // the body began with an init segment
-	doubted     bool          // it did not, and the store was not sure of the one that it gave
+	config       *config.Track
+	body         body
+	encoding     *encoding
+	run          *run
+	placer       *placer
+	handed       bool // the body is a handover
+	holding      bool // see hold
+	waitingSince time.Duration
+	sentInit     []byte // its last, until the other stores are told
+	isNewInit    bool   // they may know of another
+	hadMedia     bool
+	lastSlot     timeline.Slot // of that media
+	incarnation  Incarnation   // the last one that was told something; nil if none was
+	stream       bool          // the body began with an init segment
+	doubted      bool          // it did not, and the store was not sure of the one that it gave
 
 	// The current fragment.
 	samples []cmaf.Sample
@@ -106,7 +106,8 @@ func (u *Upload) Reset(r Request) {
 
 // mayResume reports whether a slot may come in several requests. Our own encoder sends each in one, and makes no subtitles of a feed.
 func (u *Upload) mayResume() bool {
-	return u.Channel.External && (u.Channel.Feed == nil || u.config.Kind == config.Text) && !u.Passed
+	isFromOutside := u.Channel.External && (u.Channel.Feed == nil || u.config.Kind == config.Text)
+	return isFromOutside && !u.Passed
 }
 
 // Write takes the next bytes of the body, cut anywhere. After an error only Abort may be called.
@@ -114,7 +115,7 @@ func (u *Upload) Write(p []byte) error {
 	if err := u.followPlan(); err != nil {
 		return err
 	}
-	u.hold()
+	u.beginWait()
 	defer u.release()
 	if u.run == nil {
 		u.catchUpOnRun()
@@ -122,18 +123,18 @@ func (u *Upload) Write(p []byte) error {
 	return u.save(u.take(p))
 }
 
-// hold notes that the encoder waits for the store from now until release.
-func (u *Upload) hold() {
+// beginWait notes that the encoder waits for the store from now until release.
+func (u *Upload) beginWait() {
 	if !u.Passed && !u.holding {
-		u.holding, u.heldSince = true, u.Host.Now().Mono
-		u.ProgressSource.hold(u.Index, u.heldSince)
+		u.holding, u.waitingSince = true, u.Host.Now().Mono
+		u.ProgressSource.beginWait(u.Index, u.waitingSince)
 	}
 }
 
 func (u *Upload) release() {
 	if u.holding {
 		u.holding = false
-		u.ProgressSource.release(u.Channel, u.Index, u.heldSince, u.Host.Now().Mono)
+		u.ProgressSource.release(u.Channel, u.Index, u.waitingSince, u.Host.Now().Mono)
 	}
 }
 
@@ -182,7 +183,7 @@ func (u *Upload) take(p []byte) error {
 
 // Close says that the body ended as the encoder meant it to. The encoder then counts as waiting for its answer until Abort.
 func (u *Upload) Close() error {
-	u.hold()
+	u.beginWait()
 	heldBytes := u.body.ahead != nil
 	err := u.end()
 	if heldBytes {
@@ -251,7 +252,8 @@ func (u *Upload) Answer() (a Answer, ready bool) {
 	u.Track.retry(u.Host)
 	u.collect()
 	for _, d := range u.deliveries {
-		if !d.saved || d.doubted || d.text != nil || u.Host.Now().Mono-u.closedAt < u.Channel.Duration()/2 {
+		isUnsettled := !d.saved || d.doubted || d.text != nil
+		if isUnsettled || u.Host.Now().Mono-u.closedAt < u.Channel.Duration()/2 {
 			return Answer{}, false
 		}
 		u.withhold(ErrEarly)

@@ -2,7 +2,7 @@ package outcome
 
 import "unique"
 
-// Names is what an outcome of version Presented names by digest, beside its media. Both are kept, fetched and archived
+// Names is what an outcome, from version 3 on, names by digest, beside its media. Both are kept, fetched and archived
 // as init segments of the outcome's track are. The zero Names names nothing, and equal Names share their memory.
 type Names struct{ digests unique.Handle[named] }
 

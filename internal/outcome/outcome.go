@@ -15,14 +15,29 @@ const Sites = 3
 // Site is a site's position in the cluster file.
 type Site uint8
 
+// Others returns the two sites that are not this one, beginning with the next in the cluster file.
+func (s Site) Others() (next, last Site) { return (s + 1) % Sites, (s + 2) % Sites }
+
+// Third returns the site that is neither this one nor the other.
+func (s Site) Third(other Site) Site { return 0 + 1 + 2 - s - other }
+
 // SiteSet is a set of sites.
 type SiteSet uint8
+
+// AllSites has every site.
+const AllSites SiteSet = 1<<Sites - 1
+
+// Only returns the set of one site.
+func Only(site Site) SiteSet { return 1 << site }
 
 // Has reports whether site is in the set.
 func (s SiteSet) Has(site Site) bool { return s&(1<<site) != 0 }
 
 // With returns the set with site added.
 func (s SiteSet) With(site Site) SiteSet { return s | 1<<site }
+
+// Without returns the set with site taken out.
+func (s SiteSet) Without(site Site) SiteSet { return s &^ (1 << site) }
 
 // Count returns how many sites the set has.
 func (s SiteSet) Count() int { return bits.OnesCount8(uint8(s)) }

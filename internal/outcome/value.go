@@ -86,7 +86,7 @@ type Value struct {
 	Size     uint32   `json:"size,omitzero"`
 	// Init is zero in an outcome of format version 1, where a track had one init segment for life.
 	Init Digest `json:"init,omitzero"`
-	// Provenance is zero unless the copy is of a feed, and of version Presented.
+	// Provenance is zero unless the copy is of a feed, and of version 3 or later.
 	Provenance Provenance `json:"provenance,omitzero"`
 	// Keyframes is zero before version Recorded.
 	Keyframes Keyframes `json:"keyframes,omitzero"`

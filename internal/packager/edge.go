@@ -38,7 +38,8 @@ func (ch *channel) publish() {
 		}
 		ch.vouch()
 	}
-	if hasNews || v.Edge != edge || v.FreshUntil != freshUntil || v.PeriodKnown != periodKnown {
+	hasMoved := v.Edge != edge || v.FreshUntil != freshUntil || v.PeriodKnown != periodKnown
+	if hasNews || hasMoved {
 		ch.p.env.Publish(ch.view)
 	}
 }

@@ -141,7 +141,7 @@ func TestWhatOneStoreAloneKeepsIsRead(t *testing.T) {
 		if !ok || !known || !r.Stored(r.cfg).Has(100) || r.KnownFrom(r.cfg, 150) != 100 || r.LowWatermark(r.cfg) != 140 {
 			t.Errorf("slots that c keeps are left to the archives; the stores have %v", r.Stored(r.cfg))
 		}
-		r.ArchivedIn(r.cfg, wire.Archived{Archive: 1, Verifies: true, Verified: []int64{100, 140}})
+		r.ArchivedIn(r.cfg, wire.Archived{Archive: 1, Verified: []int64{100, 140}})
 		r.run(2 * time.Second)
 		if r.KnownFrom(r.cfg, 150) != 140 {
 			t.Error("their rows stay once they are archived")

@@ -105,6 +105,7 @@ func (p *Packager) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	for _, cfg := range cluster.ShareOf(p.name).Channels {
 		ch := before[cfg.ID()]
 		if ch != nil && sameNodes && cfg.Equal(ch.planned) {
+			ch.planned = cfg // so that the next plan is compared by pointer
 			p.keep(ch)
 			continue
 		}
@@ -118,6 +119,7 @@ func (p *Packager) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 		switch {
 		case p.channels[ch.topic.ID] != nil || cfg == nil:
 		case sameNodes && cfg.Equal(ch.planned):
+			ch.planned = cfg
 			p.keep(ch)
 		case ch.continuesAs(cfg):
 			p.follow(ch, cfg)

@@ -212,7 +212,7 @@ func (p *Packager) hearHeader(s *peer, h wire.Header) bool {
 
 func (p *Packager) send(s *peer, body []byte) {
 	s.sentAt = p.now.Mono
-	header := wire.Header{Yours: s.stamp, Echo: s.heard, Versions: wire.Versions{Reads: outcome.Newest}}
+	header := wire.Header{Yours: s.stamp, Echo: s.heard}
 	if s.linked {
 		header.Sent = p.now.Mono
 	}

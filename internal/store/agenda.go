@@ -30,7 +30,9 @@ func (ch *channel) visit(a agenda.Age) (steps int) {
 		r := &sp.Val
 		awaitsTurn := a == agenda.Old && r.Queued[policy.BacklogFetch] != 0 // and looks afresh when that comes
 		wasLeft := sp.From < wasPutOff && catchup.PutsOff(t.Track) && r.Supply != policy.Missing
-		if stale && !awaitsTurn && !ch.awaitsAsking(sp) || wasLeft || r.DueAt <= now || r.AwaitsEncoder() && t.supply.Supply(sp) != r.Supply {
+		isOutdated := stale && !awaitsTurn && !ch.awaitsAsking(sp)
+		isDue := isOutdated || wasLeft || r.DueAt <= now
+		if isDue || r.AwaitsEncoder() && t.supply.Supply(sp) != r.Supply {
 			t.noteUnsent(a, sp)
 			steps++
 			t.step(sp)

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 )
 
 // test/anchorsim has the rest of what stores do about anchors.
-func TestNoAnchorIsDecidedWhileAnOlderReleaseRuns(t *testing.T) {
+func TestAnAnchorIsDecidedWhileAnOlderReleaseRuns(t *testing.T) {
 	const offset = 90_000
 	r := newTrio(t)
 	r.ch.Feed = &config.Feed{Offsets: []config.FeedOffset{{Ticks: offset}}}
@@ -35,13 +34,8 @@ func TestNoAnchorIsDecidedWhileAnOlderReleaseRuns(t *testing.T) {
 	if got := play(0); len(got) != 1 || got[0].Offset != offset {
 		t.Errorf("the plan's offset fits, and the encoder is given %v", got)
 	}
-	if got := play(time.Hour); got != nil {
-		t.Errorf("with the gate shut, a jump gets %v", got)
-	}
-	r.hosts[0].OpenGate(outcome.Presented)
-	r.hosts[2].outdated = false
 	if got := play(time.Hour); len(got) != 1 {
-		t.Errorf("with the gate open, it gets %v", got)
+		t.Errorf("with the gate shut, a jump gets %v", got)
 	}
 }
 
@@ -70,7 +64,6 @@ func (r *trio) feedFrom(first int, lasts time.Duration, encoders []*anchor.Follo
 func newFedTrio(t *testing.T) (*trio, []*anchor.Follower) {
 	r := newTrio(t)
 	r.ch.Feed = &config.Feed{FindOffset: true}
-	r.hosts[0].OpenGate(outcome.Presented)
 	return r, []*anchor.Follower{anchor.NewFollower(1), anchor.NewFollower(2), anchor.NewFollower(3)}
 }
 

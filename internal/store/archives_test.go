@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
@@ -135,9 +136,11 @@ func (h *history) report(g *region) {
 	for m.Below < filledTo && (g.has[m.Below] || h.mayDelete(g, m.Below)) {
 		m.Below++
 	}
-	for m.AlsoFrom, m.AlsoTo = g.refillTo, g.refillTo; g.has[m.AlsoTo]; {
-		m.AlsoTo++
+	refilled := g.refillTo
+	for g.has[refilled] {
+		refilled++
 	}
+	m.Verified = span.Range(0, m.Below).Union(span.Range(max(g.refillTo, 0), refilled))
 	for _, store := range h.hosts {
 		store.news().hearArchived(&health.Peer{Name: g.name, Place: g.name}, m)
 	}

@@ -47,7 +47,7 @@ func (ch *channel) isAtRest() bool {
 		return false
 	}
 	n := ch.Slot()
-	if n != ch.restsIn && !slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return t.LacksOutcome(ch.opened, n) }) {
+	if n != ch.restsIn && !ch.LacksOutcome(ch.opened, n) {
 		ch.restsIn = n
 	}
 	return n == ch.restsIn
@@ -94,7 +94,7 @@ func (ch *channel) chores() {
 		ch.s.log.Warn("an ad break stays listed, since its cancel came too late", "channel", ch.Cfg.Name, "event", b.Event, "start", ch.Cfg.Epoch.Add(b.Start).UTC())
 	}
 	ch.tendAnchors(nil)
-	ch.applyVoters(ch.voters.ReviewHold())
+	ch.applyVoters(ch.voters.ReviewAbstention())
 	ch.voters.AskForLegacy()
 	ch.retention.AskPeers()
 	ch.transfer.WatchHolders()

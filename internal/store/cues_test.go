@@ -175,7 +175,7 @@ func TestAStoreThatWasDownForTheCancelOfALongBreakDoesNotBringItBack(t *testing.
 	}
 }
 
-func TestAMessageIsDecidedOnlyOnceEveryPackagerCanListIt(t *testing.T) {
+func TestAMessageIsDecidedOnEitherSideOfTheGate(t *testing.T) {
 	eachSideOfTheGate(t, func(t *testing.T, newTrio func(...func(*config.Channel)) *trio) {
 		r := newTrio()
 		r.slotsWithBreaks(100, 104)
@@ -183,7 +183,7 @@ func TestAMessageIsDecidedOnlyOnceEveryPackagerCanListIt(t *testing.T) {
 		s, err := cue.FromSection(scte35.TimeSignal(0x10, 1, timeline.PTSOf(due)), 0, due-time.Second)
 		h.check(err)
 		h.check(h.Signal(h.ch, s, h.now))
-		if got := r.slotsWithBreaks(104, 112); slices.Contains(got, 105) != strings.HasSuffix(t.Name(), "open") {
+		if got := r.slotsWithBreaks(104, 112); !slices.Contains(got, 105) {
 			t.Errorf("it is in %v", got)
 		}
 	})

@@ -10,8 +10,6 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/medialog"
-	"lockstep/internal/store/retention"
-	"lockstep/internal/store/slots"
 	"lockstep/internal/store/space"
 )
 
@@ -34,20 +32,20 @@ func (s *Store) PurposeOf(ref Ref) medialog.Purpose {
 	switch {
 	case s.CanWait(ref):
 		return medialog.Backlog
-	case s.isHeldUp(ref):
-		return medialog.HeldUp
+	case s.isBlocked(ref):
+		return medialog.Blocked
 	case s.Closes(ref):
 		return medialog.Closing
 	}
 	return medialog.Ingest
 }
 
-// ReservedRoom returns the room that the media log must keep from medialog.HeldUp copies.
+// ReservedRoom returns the room that the media log must keep from medialog.Blocked copies.
 func (s *Store) ReservedRoom() int64 { return s.disk.Reserve() }
 
-func (s *Store) isHeldUp(ref Ref) bool {
+func (s *Store) isBlocked(ref Ref) bool {
 	t, err := s.trackOf(ref.Channel, ref.Track)
-	return err == nil && !t.IsGap(ref.Slot) && t.ch.retention.IsHeldUp(ref.Slot) // a late copy is archived by itself
+	return err == nil && !t.IsGap(ref.Slot) && t.ch.retention.IsBlocked(ref.Slot) // a late copy is archived by itself
 }
 
 // Closes reports whether an upload may use the last of the disk.
@@ -64,12 +62,9 @@ func (s *Store) CanWait(ref Ref) bool {
 
 // ToMove returns copies that the host should read and append to the media log again. It reports each
 // with Moved or Unreadable, or drops it, before it asks again.
-func (s *Store) ToMove(now timeline.Instant) (batch []Held) {
+func (s *Store) ToMove(now timeline.Instant) []Held {
 	s.clock.Advance(now)
-	for _, c := range s.disk.ToMove() {
-		batch = append(batch, c.Track.Held(c.Slot, c.Copy))
-	}
-	return batch
+	return s.disk.ToMove()
 }
 
 // Moved says that the bytes of a copy from ToMove are durable at another place too.
@@ -85,7 +80,7 @@ func (s *Store) Moved(h Held, to Location, now timeline.Instant) {
 	} else {
 		t.Relocate(n, h.Copy, to)
 	}
-	s.disk.Moved(retention.Placed{Place: slots.Place{Track: t, Slot: n}, Copy: h.Copy}, to)
+	s.disk.Moved(h, to)
 }
 
 func (s *Store) tickDisk() {
@@ -172,7 +167,8 @@ func (s *Store) Forsake(takedown config.Takedown, now timeline.Instant) (left in
 func (s *Store) Damaged() bool { return s.scrub.Damaged() }
 
 func (s *Store) endDamage() {
-	if s.Damaged() && s.self.Started() && !s.lostState && !slices.ContainsFunc(s.channelList, (*channel).incomplete) {
+	isAdmitted := s.self.Started() && !s.lostState
+	if s.Damaged() && isAdmitted && !slices.ContainsFunc(s.channelList, (*channel).incomplete) {
 		s.scrub.EndDamage()
 		s.log.Info("all that its lost records may have named is repaired")
 	}
@@ -186,7 +182,7 @@ func (ch *channel) incomplete() bool {
 	end := min(ch.SlotAt(ch.Now()-ch.Clock.Since(ch.Clock.StartedAt))+1, ch.Cfg.End)
 	for _, membership := range ch.Memberships {
 		from, to := max(membership.From, ch.LowWatermark.Below), min(membership.To, end)
-		if membership.Mine && from < to && slices.ContainsFunc(ch.tracks, func(t *track) bool { return t.LacksOutcome(from, to) }) {
+		if membership.Mine && ch.LacksOutcome(from, to) {
 			return true
 		}
 	}

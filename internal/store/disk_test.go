@@ -22,7 +22,7 @@ const (
 )
 
 func archivedTo(below timeline.Slot, id uint64) *wire.Archived {
-	return &wire.Archived{Bookmark: outcome.Bookmark{Below: below, PeriodStart: 100}, Archive: id}
+	return &wire.Archived{Bookmark: outcome.Bookmark{Below: below, PeriodStart: 100}, Archive: id, Verified: span.Range(0, below)}
 }
 
 // filled returns a trio with two regions, whose first so many sites have each slot from 100 to filledTo.
@@ -46,7 +46,7 @@ func (h *host) news() *channel { return h.channels[h.ch.ID()] }
 // hearRegion makes a report exact, and gives it the terms of a catalog that has the plan's retentions in force.
 func (ch *channel) hearRegion(region string, m *wire.Archived) {
 	all := span.Range(0, config.Forever)
-	m.Verifies, m.Verified, m.Terms = true, span.Range(0, m.Below).Union(span.Range(m.AlsoFrom, m.AlsoTo)), wire.Terms{Serial: 1}
+	m.Verified, m.Terms = m.Verified.Union(span.Range(0, m.Below)), wire.Terms{Serial: 1}
 	for _, r := range ch.s.cluster.Regions {
 		m.Terms.Duties = append(m.Terms.Duties, wire.Duty{Region: r.Name, Keeps: upToLasting(r.Archive.Retention), Wanted: all, Owed: all})
 	}

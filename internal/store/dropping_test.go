@@ -72,7 +72,7 @@ func TestAStoreKeepsAChannelUnlessTheLogVouchesForItsCopies(t *testing.T) {
 		},
 		"the archive has reported a hole": func(r *trio) {
 			report := archivedTo(106, 1)
-			report.Verifies, report.Verified = true, span.Range[timeline.Slot](0, 103)
+			report.Verified = span.Range[timeline.Slot](0, 103)
 			r.hosts[0].news().hearPackager(r.hosts[0].peers.Named("p"), report)
 			r.remove("match")
 			r.follow(r.hosts...)

@@ -61,6 +61,38 @@ func TestALoneCopyDoesNotWaitForTheEvidenceOfDeadEncoders(t *testing.T) {
 	}
 }
 
+// An encoder that uploads whole segments shows that its input is back only as the first of them ends.
+func TestTheFirstSlotAfterABreakInEveryInputWaitsForEachSitesEvidence(t *testing.T) {
+	r := afterOneSlot(t)
+	deliver := func(h *host, n int64, size uint32) {
+		ref := Ref{Channel: r.ch, Track: 0, Slot: n}
+		_, err := h.Begin(ref, h.now)
+		h.check(err)
+		h.NoteEvidence(ref, outcome.Evidence{Measured: true, Fingerprint: uint64(size), Size: size}, h.now)
+		h.check(h.Complete(ref, Copy{Value: outcome.Of([]byte{byte(n), byte(size)}), At: Location{First: 1, File: 3, Offset: uint32(n)}}, initSegment, h.now))
+	}
+	const whole, damaged, resumed = 1000, 999, 110
+	for n := int64(101); n <= resumed; n++ {
+		r.run(r.ch.Start(n + 1).Sub(r.now.Wall))
+		for _, h := range r.hosts {
+			if n < 104 {
+				deliver(h, n, whole)
+			}
+		}
+	}
+	deliver(r.hosts[0], resumed, damaged)
+	r.run(time.Second)
+	if state := r.stateOf(resumed); state != "open" {
+		t.Fatalf("the slot is %s before two sites have said what they have", state)
+	}
+	deliver(r.hosts[1], resumed, whole)
+	deliver(r.hosts[2], resumed, whole)
+	r.run(500 * time.Millisecond)
+	if state := r.stateOf(resumed); state != "media" {
+		t.Errorf("once they have, the slot is %s", state)
+	}
+}
+
 // On starved processors an encoder can fall silent, and still be about to deliver. Damage need not change a payload's size.
 func TestTwoPayloadsOfOneSizeAwaitASiteWhoseEncoderHasFallenSilent(t *testing.T) {
 	r := afterOneSlot(t)

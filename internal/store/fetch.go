@@ -111,7 +111,7 @@ func (s *Store) watchQuiet() {
 	for _, p := range changed {
 		before := s.fetches.Orders()
 		for _, ch := range s.channelList {
-			if ch.Active() && ch.Differing() != 0 {
+			if ch.Active() && ch.votesWith(p) && ch.Differing() != 0 {
 				ch.reviewHedge(p)
 			}
 		}
@@ -119,6 +119,11 @@ func (s *Store) watchQuiet() {
 			p.NoteHedge()
 		}
 	}
+}
+
+// votesWith reports whether this store and p share any of the channel's slots. Most peers of a large cluster's store share few channels.
+func (ch *channel) votesWith(p *health.Peer) bool {
+	return slices.ContainsFunc(ch.Memberships, func(m slots.Membership) bool { return m.Mine && m.Peers[p.Site] == p })
 }
 
 // reviewHedge looks again at the slot that is ending, if it is undecided and p votes on it.

@@ -10,24 +10,24 @@ import (
 	"lockstep/internal/protocol/wire"
 )
 
-// asReadBy takes the versions out of an envelope that an outdated host sends or reads. Such a host reads no other envelope.
+// asReadBy gives the last release's version to an envelope that an outdated host sends or reads. Such a host reads no other envelope.
 func (h *host) asReadBy(peer *host, envelope []byte) []byte {
 	if !h.outdated && !peer.outdated {
 		return envelope
 	}
 	header, _, err := wire.Open(envelope)
 	h.check(err)
-	if outcome.Version(envelope[0]) != outcome.Ungated {
+	if outcome.Version(envelope[0]) != outcome.OldestPeer {
 		h.tb.Fatalf("%s sends %s an envelope of version %d", h.name, peer.name, envelope[0])
 	}
 	body := envelope[len(wire.Seal(header, nil)):]
-	header.Versions = wire.Versions{}
+	header.Versions.Reads = outcome.OldestPeer
 	return wire.Seal(header, body)
 }
 
-// outdate makes a trio that has not run yet one of the release before the gate.
+// outdate makes a trio that has not run yet one of the last release.
 func (r *trio) outdate() {
-	r.cluster.Inherited = true
+	r.cluster.Gate = config.GateAt(outcome.OldestPeer)
 	for _, h := range r.hosts {
 		h.outdated, h.saved = true, Saved{Batches: [][]byte{new(Store).appendSelf(nil)}}
 	}
@@ -44,8 +44,8 @@ func (r *trio) upgrade(hosts ...*host) {
 	}
 }
 
-func (r *trio) importPlan() {
-	r.commit(func(c *config.Cluster) { c.Inherited = false })
+func (r *trio) openGate() {
+	r.commit(func(c *config.Cluster) { c.Gate = config.Gate{} })
 	r.follow(r.hosts...)
 	r.run(time.Second)
 }
@@ -67,7 +67,7 @@ func (r *trio) expectGate(want outcome.Version, when string) {
 	}
 }
 
-var upToDate = wire.Versions{Reads: outcome.Newest}
+var upToDate, lastRelease = wire.Versions{Reads: outcome.Newest}, wire.Versions{Reads: outcome.OldestPeer}
 
 func TestANewClusterOpensItsGateWithNodesDown(t *testing.T) {
 	r := newTrio(t)
@@ -81,23 +81,23 @@ func TestTheGateWaitsForEveryNodeOfAnUpgrade(t *testing.T) {
 	r.outdate()
 	r.upgrade(r.hosts[:2]...)
 	r.packagerSays(upToDate)
-	r.expectGate(outcome.Ungated, "with an old store")
+	r.expectGate(outcome.OldestPeer, "with an old store")
 
 	r.upgrade(r.hosts[2])
-	r.expectGate(outcome.Ungated, "while one store has not heard the packager")
+	r.expectGate(outcome.OldestPeer, "while one store has not heard the packager")
 	if waits := r.hosts[2].Status(r.now).Outdated; !slices.Equal(waits, []string{"p"}) {
 		t.Errorf("the gate is said to wait for %v", waits)
 	}
 	r.packagerSays(upToDate)
-	r.expectGate(outcome.Ungated, "while a proxy or another group may be old")
-	inherited := r.cluster
-	r.importPlan()
-	r.expectGate(outcome.Newest, "once the control log has begun")
-	r.cluster = inherited
+	r.expectGate(outcome.OldestPeer, "while a proxy or another group may be old")
+	shut := r.cluster
+	r.openGate()
+	r.expectGate(outcome.Newest, "once the control log has opened it")
+	r.cluster = shut
 
 	r.restartAllAfter(time.Minute)
 	r.expectGate(outcome.Newest, "after a restart")
-	r.packagerSays(wire.Versions{})
+	r.packagerSays(lastRelease)
 	r.expectGate(outcome.Newest, "after an old packager's return")
 	if version := outcome.Version(r.sent[len(r.sent)-1][0]); version != outcome.Newest {
 		t.Errorf("envelopes have the version %d, which an older release would read", version)
@@ -109,7 +109,7 @@ func TestANewDiskInAnUpgradeWaitsForWhatItsPeersDo(t *testing.T) {
 	r.outdate()
 	r.hosts[0].saved = Saved{Batches: [][]byte{Format().Records}}
 	r.upgrade(r.hosts[1], r.hosts[2], r.hosts[0])
-	r.expectGate(outcome.Ungated, "with a packager that nobody has heard")
+	r.expectGate(outcome.OldestPeer, "with a packager that nobody has heard")
 }
 
 func TestAGateThatIsOpenedAtOneStoreOpensAtItsPeers(t *testing.T) {
@@ -121,34 +121,18 @@ func TestAGateThatIsOpenedAtOneStoreOpensAtItsPeers(t *testing.T) {
 	r.expectGate(outcome.Newest, "after it was opened at one store")
 }
 
-func TestARecoveryOpensTheGateThatItsOutcomesWereDecidedBehind(t *testing.T) {
-	r := newTrio(t)
-	r.cluster.Inherited = true
-	for _, h := range r.hosts {
-		h.saved = Saved{}
-	}
-	r.restartAllAfter(time.Minute)
-	gap := outcome.Choice{Names: outcome.NamesOf(outcome.DigestOf(initSegment), outcome.Digest{})}
-	row := wire.Append(nil, wire.Topic{ID: r.ch.ID(), Fingerprint: r.ch.Fingerprint()}, &wire.Row{Row: outcome.Row{From: 100, To: 101, Tracks: []outcome.Choice{gap}}})
-	for _, h := range r.hosts {
-		h.Recover(r.now)
-		r.check(h.Receive("p", wire.Seal(wire.Header{Versions: upToDate}, row), r.now))
-	}
-	r.expectGate(outcome.Presented, "with an outcome of that version")
-}
-
 func TestAStoreWritesOnlyTheVersionThatThePlanLetsThrough(t *testing.T) {
 	r := newTrio(t)
 	r.outdate()
 	plan := func(v outcome.Version) {
 		next := *r.cluster
-		next.Inherited, next.Gate = false, config.GateAt(v)
+		next.Gate = config.GateAt(v)
 		for _, h := range r.hosts {
 			h.Reconfigure(&next, r.now)
 		}
 	}
-	plan(outcome.Presented)
-	r.expectGate(outcome.Presented, "while a node may run 1de96a6f")
-	plan(outcome.Corrected)
-	r.expectGate(outcome.Corrected, "once none does")
+	plan(0)
+	r.expectGate(outcome.OldestPeer, "under a plan that 1de96a6f left")
+	plan(outcome.Newest)
+	r.expectGate(outcome.Newest, "once every node is upgraded")
 }

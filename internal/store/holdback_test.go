@@ -33,8 +33,8 @@ func (r *trio) expectHeld(held bool, n timeline.Slot) {
 	r.tb.Helper()
 	r.run(config.DefaultWaitForSite + time.Minute)
 	for _, h := range r.hosts[:2] {
-		if open := h.channels[r.ch.ID()].tracks[0].Ledger().At(n) == nil; open != held || h.Status(r.now).HoldsBack != held {
-			r.tb.Fatalf("at %s, slot %d is open: %t; it says that it holds back: %t", h.name, n, open, h.Status(r.now).HoldsBack)
+		if open := h.channels[r.ch.ID()].tracks[0].Ledger().At(n) == nil; open != held || h.Status(r.now).AwaitsWitness != held {
+			r.tb.Fatalf("at %s, slot %d is open: %t; it says that it holds back: %t", h.name, n, open, h.Status(r.now).AwaitsWitness)
 		}
 	}
 }
@@ -72,7 +72,7 @@ func TestAHoldEndsByItselfIfBothPeersRemember(t *testing.T) {
 	r.hosts = r.hosts[:2]
 	a.loseDisk()
 	a.Recover(r.now)
-	if r.run(time.Minute); !a.Status(r.now).HoldsBack {
+	if r.run(time.Minute); !a.Status(r.now).AwaitsWitness {
 		t.Fatal("it does not hold back")
 	}
 	r.join(c)
@@ -94,7 +94,7 @@ func TestAStoreSaysThatItDoesNotVoteWhileItsHoldCoversLive(t *testing.T) {
 		}
 		expect := func(slot timeline.Slot, held bool) {
 			r.feedLive(r.ch.Start(slot).Sub(r.now.Wall), map[*host]feeding{a: {}, b: {}})
-			if s := a.Status(r.now); s.Abstains() != held || !s.Channels[0].Voting || s.HoldsBack != (held || !bothPeersRemember) {
+			if s := a.Status(r.now); s.Abstains() != held || !s.Channels[0].Voting || s.AwaitsWitness != (held || !bothPeersRemember) {
 				t.Errorf("%s: %d slots after the hold's end it says %+v", name, slot-end, s)
 			}
 		}
@@ -128,7 +128,7 @@ func TestHeldSlotsCountAsVotedOn(t *testing.T) {
 	a.loseDisk()
 	lostAt := r.ch.SlotAt(r.now.Wall)
 	r.recoverAll()
-	if answer := a.channels[r.ch.ID()].leases.Testify(wire.Answer{Question: wire.Question{Next: 101}}, a.news().voters.HeldUntil()); answer.Clear[0] <= lostAt || answer.Holes != 0 {
+	if answer := a.channels[r.ch.ID()].leases.Testify(wire.Answer{Question: wire.Question{Next: 101}}, a.news().voters.AbstainsUntil()); answer.Clear[0] <= lostAt || answer.Holes != 0 {
 		t.Fatalf("its answer is %+v", answer)
 	}
 }
@@ -152,13 +152,13 @@ func TestAHoldCoversASourceThatIsAheadOfTheHosts(t *testing.T) {
 		a.Recover(r.now)
 		r.feedLive(2*policy.RecoverAfter, encoders)
 		ch := a.channels[r.ch.ID()]
-		if ch.voters.HeldBelow() <= lostAt {
-			t.Errorf("%s: it holds back below %d, and may have voted on %d", name, ch.voters.HeldBelow(), lostAt)
+		if ch.voters.AbstainsBelow() <= lostAt {
+			t.Errorf("%s: it holds back below %d, and may have voted on %d", name, ch.voters.AbstainsBelow(), lostAt)
 		}
 		r.feedLive(r.cluster.MaxSourceSkew-ahead+10*time.Second, map[*host]feeding{a: fed, c: fed})
 		live := r.ch.SlotAt(r.now.Wall.Add(ahead)) - 2
-		if e := ch.tracks[0].Ledger().At(live); ch.voters.HeldBelow() != wide || e == nil || e.Val.IsGap() {
-			t.Errorf("%s: with input it holds back below %d, not %d, and live slot %d is %v", name, ch.voters.HeldBelow(), wide, live, e)
+		if e := ch.tracks[0].Ledger().At(live); ch.voters.AbstainsBelow() != wide || e == nil || e.Val.IsGap() {
+			t.Errorf("%s: with input it holds back below %d, not %d, and live slot %d is %v", name, ch.voters.AbstainsBelow(), wide, live, e)
 		}
 	}
 }
@@ -240,7 +240,7 @@ func TestNoLaterWordOnTheSourcesTimeMovesAHold(t *testing.T) {
 			a.putInits()
 			r.recoverAll()
 			then(r, a, c)
-			if held := a.news().voters.HeldBelow(); held != want {
+			if held := a.news().voters.AbstainsBelow(); held != want {
 				t.Fatalf("it holds back below %d, not %d", held, want)
 			}
 			r.feedLive(r.ch.Start(want+2).Sub(r.now.Wall), map[*host]feeding{a: {}, c: {}})

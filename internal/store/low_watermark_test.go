@@ -59,7 +59,7 @@ func TestCopiesThatNoReportCoversOutlastThoseAroundThem(t *testing.T) {
 		a.followRetentions()
 		for i, region := range r.cluster.Regions {
 			m := archivedTo(130, uint64(i+1))
-			m.Verifies, m.Verified, m.Holds = true, verified, r.ch.HoldsID()
+			m.Verified, m.Holds = verified, r.ch.HoldsID()
 			a.news().hearArchived(&health.Peer{Place: region.Name}, m)
 		}
 		for range 2 { // the second start reads a checkpoint

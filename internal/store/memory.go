@@ -52,20 +52,20 @@ func (s *Store) NeedOf(ref Ref, own outcome.Checksum, now timeline.Instant) Need
 	return Needed
 }
 
-// HasOnlySpares reports whether the host may leave the channel's uploads of slot n unread for the moment. It must call Begin for each,
+// MayLeaveUnread reports whether the host may leave the channel's uploads of slot n unread for the moment. It must call Begin for each,
 // and ask again as more of one comes, and after each Tick once one has ended.
-func (s *Store) HasOnlySpares(cfg *config.Channel, n timeline.Slot, now timeline.Instant) bool {
+func (s *Store) MayLeaveUnread(cfg *config.Channel, n timeline.Slot, now timeline.Instant) bool {
 	s.clock.Advance(now)
 	ch, err := s.channelOf(cfg)
-	return err == nil && ch.routes.HasOnlySpares(n)
+	return err == nil && ch.routes.MayLeaveUnread(n)
 }
 
-// DropSpare takes the place of Complete for such an upload, which is complete by its encoder's word. It reports whether
+// DropUnread takes the place of Complete for such an upload, which is complete by its encoder's word. It reports whether
 // other bytes have been decided, and so are durable at two sites. If not, it does nothing.
-func (s *Store) DropSpare(ref Ref, now timeline.Instant) bool {
+func (s *Store) DropUnread(ref Ref, now timeline.Instant) bool {
 	s.clock.Advance(now)
 	t, err := s.trackOf(ref.Channel, ref.Track)
-	if err != nil || !t.Differs || !t.NoteSpare(ref.Slot) {
+	if err != nil || !t.Differs || !t.NoteUnread(ref.Slot) {
 		return false
 	}
 	t.noteComplete(ref.Slot)

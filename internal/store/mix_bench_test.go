@@ -79,7 +79,7 @@ func (m *mix) run(d time.Duration) {
 		m.trio.run(TickEvery)
 		for site, h := range m.hosts {
 			h.fetched, h.streamed, h.released, h.saved, m.sent = nil, nil, nil, Saved{}, nil
-			m.settleSpares(site)
+			m.settleUnread(site)
 			if m.now.Mono%StateEvery == 0 {
 				m.report(h)
 			}
@@ -114,15 +114,15 @@ func (m *mix) play(site int, channels []*config.Channel) {
 // upload ends slot n at a site, and begins the next.
 func (m *mix) upload(site int, ch *config.Channel, n timeline.Slot) {
 	h := m.hosts[site]
-	spare := h.HasOnlySpares(ch, n, m.now)
+	unneeded := h.MayLeaveUnread(ch, n, m.now)
 	for track := range ch.Tracks {
-		if ref := (Ref{Channel: ch, Track: track, Slot: n}); spare {
+		if ref := (Ref{Channel: ch, Track: track, Slot: n}); unneeded {
 			m.unread[site] = append(m.unread[site], ref)
 		} else if n >= ch.First {
 			m.complete(site, ref)
 		}
 	}
-	h.HasOnlySpares(ch, n+1, m.now)
+	h.MayLeaveUnread(ch, n+1, m.now)
 	for track := range ch.Tracks {
 		_, err := h.Begin(Ref{Channel: ch, Track: track, Slot: n + 1}, m.now)
 		m.check(err)
@@ -134,19 +134,19 @@ func (m *mix) complete(site int, ref Ref) {
 	m.check(m.hosts[site].Complete(ref, Copy{Value: v, At: Location{First: 1, File: 1, Offset: uint32(ref.Slot)}}, m.inits[ref.Track], m.now))
 }
 
-func (m *mix) settleSpares(site int) {
-	h, spare, asked := m.hosts[site], false, Ref{}
+func (m *mix) settleUnread(site int) {
+	h, unneeded, asked := m.hosts[site], false, Ref{}
 	m.unread[site] = slices.DeleteFunc(m.unread[site], func(ref Ref) bool {
-		if h.DropSpare(ref, m.now) {
+		if h.DropUnread(ref, m.now) {
 			return true
 		}
 		if asked.Channel != ref.Channel {
-			asked, spare = ref, h.HasOnlySpares(ref.Channel, ref.Slot, m.now)
+			asked, unneeded = ref, h.MayLeaveUnread(ref.Channel, ref.Slot, m.now)
 		}
-		if !spare {
+		if !unneeded {
 			m.complete(site, ref)
 		}
-		return !spare
+		return !unneeded
 	})
 }
 
@@ -175,7 +175,7 @@ func (m *mix) ask(h *host, channels []*config.Channel, n timeline.Slot, reports 
 			body = wire.Append(body, topic, &wire.Question{Boot: 1, Asked: m.now.Mono, Next: n, Lease: true})
 			if below := (n - 2) / 5 * 5; reports && (turn%5 == 0 || turn%5 == 2) {
 				body = wire.Append(body, topic, &wire.Archived{
-					Bookmark: outcome.Bookmark{Below: below}, Archive: uint64(i + 1), Verifies: true, Verified: span.Range(0, below), Terms: m.terms,
+					Bookmark: outcome.Bookmark{Below: below}, Archive: uint64(i + 1), Verified: span.Range(0, below), Terms: m.terms,
 				})
 			}
 		}

@@ -82,10 +82,7 @@ func (t *track) enter(from, to timeline.Slot, choice outcome.Choice) {
 	t.WakeLaterParts(to - 1)
 	t.formats.WantInit(from, choice.Value)
 	t.formats.NoteMedia(from, choice.Value)
-	news := t.formats.LearnNames(from, choice.Names)
-	if news {
-		s.OpenGate(outcome.Presented) // it was open when that was decided, though every store may have lost its disk since
-	}
+	t.formats.LearnNames(from, choice.Names)
 	t.ch.cues.LearnCues(choice.Cues)
 	if !choice.IsGap() {
 		s.counters.Media++

@@ -74,7 +74,7 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 	if membership.LacksForOutgoing(r, r.Supply) {
 		t.ch.Tell(p, &wire.Lack{Site: t.ch.s.site, Track: t.Index, From: sp.From, To: sp.To, Disowned: t.supply.Disowned(sp)})
 	}
-	if r.HasNoCopy(r.Me) {
+	if r.Records[r.Me].Stage.SaysNoCopy() {
 		t.ch.supply.TellStatusFirst(p)
 	}
 	t.ch.comparison.TellEvidence(p, t.Track, sp.From)
@@ -90,7 +90,7 @@ func (t *track) tellPart(p *health.Peer, sp *slots.Span) {
 		if role != slots.Voter || r.Lending {
 			part.Lent = r.Copies()[0].Value
 		}
-		part.Lent = cmp.Or(r.LentSpare, part.Lent, r.Lent[r.Me])
+		part.Lent = cmp.Or(r.LentAlternative, part.Lent, r.Lent[r.Me])
 		t.TellTrust(r, p.Site, part)
 		t.ch.comparison.TellFlaws(t.Track, p, r, part)
 		t.TellPlan(part)
@@ -107,9 +107,10 @@ func (t *track) hearPart(p *health.Peer, m *wire.Part) {
 	from, to := max(m.From, ch.LowWatermark.Below), min(m.To, t.Horizon())
 	if m.Record.Voted {
 		to = min(m.To, ch.Cfg.End)
-	} else if stage := m.Record.Stage; to < m.To && (stage == paxos.NoCopy || stage == paxos.GivenUp) {
+	} else if to < m.To && m.Record.Stage.SaysNoCopy() {
 		// The peer's clock is ahead, and it may remember a stage from when this one's was too.
 		ch.Tell(p, &wire.Part{Track: t.Index, From: max(m.From, to), To: m.To, VoterSet: m.VoterSet})
+		ch.catchup.NoteLackedAhead(max(m.From, to), m.To)
 	}
 	if m.From < ch.LowWatermark.Below {
 		ch.retention.TellLowWatermark(p)
@@ -142,11 +143,12 @@ func (t *track) hearRecord(p *health.Peer, n, limit timeline.Slot, m *wire.Part)
 	ch, record := t.ch, m.Record
 	membership := ch.MembershipAt(n)
 	seated := membership.Peers[p.Site] == p && membership.VoterSet == m.VoterSet
-	blank, open := record == paxos.Record{}, t.Open().At(n)
+	blank, open := record.IsBlank(), t.Open().At(n)
 	if membership.VoterSet != m.VoterSet || !seated && !blank {
 		ch.voters.RemindOfVoterSets(p)
 	}
-	saysNothing := !seated || blank && (open == nil || open.Val.Records[p.Site].Stage == paxos.Waiting)
+	wasWaiting := open == nil || open.Val.Records[p.Site].Stage == paxos.Waiting
+	saysNothing := !seated || blank && wasWaiting
 	if !membership.Mine || saysNothing && m.Lent.IsGap() {
 		_, end := t.Ledger().Hole(n, min(limit, membership.To))
 		return end
@@ -178,15 +180,16 @@ func (t *track) hearRecord(p *health.Peer, n, limit timeline.Slot, m *wire.Part)
 	// may be lost, so while both peers are, and could agree on one, each is answered every time.
 	atRisk := record.Stage > before.Stage && !record.Offered() || r.Val.PeersEmpty()
 	isOwed := atRisk && r.Val.Mine().Offered() && ch.Clock.RanSince(r.Val.ToldAt[p.Site]) >= policy.Repeat
-	if isOwed || wasWithheld && r.Val.Mine() != (paxos.Record{}) {
+	if isOwed || wasWithheld && !r.Val.Mine().IsBlank() {
 		t.tellPart(p, r)
 	}
 	// After an outage most messages are repeats. An old range may be out of play here, and in play there.
 	news := r.Val.Records[p.Site] != before || heard.Lent != lentBefore || t.Distrusted(&r.Val, n) != wasDistrusted
-	if news || n < ch.LiveFrom() {
-		if n < ch.LiveFrom() && r.Val.Mine() != (paxos.Record{}) && ch.s.mayLack(p, &r.Val) && !p.Next.Crowded() {
-			t.tellPart(p, r)
-		}
+	isOld := n < ch.LiveFrom()
+	if mayBeUntold := isOld && !r.Val.Mine().IsBlank() && ch.s.mayLack(p, &r.Val); mayBeUntold && !p.Next.Crowded() {
+		t.tellPart(p, r)
+	}
+	if news || isOld {
 		t.step(r)
 	}
 	return end

@@ -48,7 +48,7 @@ func TestOnlyAPunctualStoreIsSuspectedEarly(t *testing.T) {
 		if early := took <= policy.SuspectPunctual+2*TickEvery; early != test.early || took > policy.Suspect+2*TickEvery {
 			t.Errorf("%s: it was suspected after %v", name, took)
 		}
-		if test.early && r.hosts[1].peers.Named("a").Ejection.Holds(r.now.Mono) {
+		if test.early && r.hosts[1].peers.Named("a").Ejection.Applies(r.now.Mono) {
 			t.Errorf("%s: an early suspicion ejected it", name)
 		}
 	}

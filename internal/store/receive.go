@@ -94,8 +94,7 @@ func (ch *channel) hearStore(p *health.Peer, message wire.Message) {
 	case *wire.Recalled:
 		ch.cues.Vouch(p, m.All)
 	case *wire.Status:
-		whole := ch.supply.HearStatus(p, m)
-		if whole {
+		if ch.supply.HearStatus(p, m) {
 			ch.routes.HearHints(&m.Hints)
 		}
 	case *wire.StatusHeard:

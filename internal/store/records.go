@@ -53,7 +53,7 @@ func (s *Store) codeSelf(c *codec.Coder, name *string) {
 	if c.Version == 1 {
 		memoryLost = s.lostState
 	} else {
-		codec.Int(c, new(int64)) // only the second release uses this
+		codec.Int(c, new(int64)) // retired
 		codec.Bool(c, &memoryLost)
 	}
 	if c.Reading() { // earlier releases knew no channel that the log has created

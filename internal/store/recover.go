@@ -2,7 +2,6 @@ package store
 
 import (
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/protocol/wire"
@@ -49,10 +48,10 @@ func (ch *channel) voteAgain() {
 	}
 	ch.voters.Agreed = true
 	ch.applyVoters(ch.voters.Seize(ch.s.lostStateAt))
-	if ch.s.recovery.LacksWitness(ch.ID, ch.voters.HeldMemberships()) {
-		ch.s.log.Warn("older slots stay undecided, since a node that may know them is out of reach", "channel", ch.Cfg.Name, "below", ch.voters.HeldBelow())
+	if ch.s.recovery.LacksWitness(ch.ID, ch.voters.AbstainingMemberships()) {
+		ch.s.log.Warn("older slots stay undecided, since a node that may know them is out of reach", "channel", ch.Cfg.Name, "below", ch.voters.AbstainsBelow())
 	} else {
-		ch.voters.EndHold()
+		ch.voters.EndAbstention()
 	}
 	ch.save()
 	ch.StopAbstaining()
@@ -92,9 +91,6 @@ func (s *Store) RecallRecords(all []ArchivedRecord, now timeline.Instant) {
 			continue
 		}
 		ch.lead().formats.KeepInit(r.Record)
-		if ch.IsMember() {
-			s.OpenGate(outcome.Presented) // it was open when an outcome named the record
-		}
 	}
 }
 

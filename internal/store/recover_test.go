@@ -217,7 +217,7 @@ func TestARetiredStoreWhoseLastSlotsLackAVoterAsksForRecovery(t *testing.T) {
 		a.Recover(r.now, without...)
 		r.run(config.DefaultWaitForSite + time.Minute)
 		open, status := c.channels[r.ch.ID()].tracks[0].Ledger().At(109) == nil, a.Status(r.now)
-		if held := without == nil; open != held || status.HoldsBack != held || status.LostState {
+		if held := without == nil; open != held || status.AwaitsWitness != held || status.LostState {
 			t.Fatalf("after `recover` without %v, slot 109 is open: %t, and it says %+v", without, open, status)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/health"
@@ -20,7 +19,7 @@ import (
 
 // presumesDecided reports whether p has probably decided a range while this store was away. p may be nil.
 func (ch *channel) presumesDecided(p *health.Peer, sp *slots.Span) bool {
-	if !p.Live() || !p.WentOn || sp.Val.Records[p.Site] != (paxos.Record{}) {
+	if !p.Live() || !p.WentOn || !sp.Val.Records[p.Site].IsBlank() {
 		return false
 	}
 	return ch.Late(sp.To-1) > ch.Clock.RanSince(p.LiveSince)

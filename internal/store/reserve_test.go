@@ -180,7 +180,7 @@ func TestFullDisksEmptyWithNoGapThoughOnlyArchivingFreesRoom(t *testing.T) {
 		r.play(r.ch.Start(111).Sub(r.now.Wall) - time.Second)
 		r.cut = map[[2]string]bool{{"a", "b"}: true, {"a", "c"}: true, {"b", "a"}: true, {"b", "c"}: true, {"c", "a"}: true, {"c", "b"}: true}
 		r.play(3 * time.Minute)
-		if r.archived != 110 || slices.ContainsFunc(r.disks, func(h *smallDisk) bool { return h.takes(medialog.HeldUp) }) {
+		if r.archived != 110 || slices.ContainsFunc(r.disks, func(h *smallDisk) bool { return h.takes(medialog.Blocked) }) {
 			t.Fatal("the disks have not filled")
 		}
 		r.cut = nil

@@ -28,10 +28,7 @@ func (ch *channel) announce(from, to timeline.Slot, voted bool) {
 }
 
 func (ch *channel) hearWant(p *health.Peer, m *wire.Want) {
-	// Packagers ask often while a channel is paused, which must not keep a store that is behind from ending the pause.
-	// But one that has just started can serve nothing until it has a window.
-	first := !p.IsStore && (m.Newest || m.To > ch.LiveFrom()) && ch.NoteLiveWant(p)
-	if !p.IsStore && !first && ch.Clock.Overloaded() && ch.Clock.RanSince(ch.wantedAt) < policy.RepeatWhenOverloaded {
+	if !p.IsStore && ch.putsOffWant(p, m) {
 		return
 	}
 	ch.wantedAt = ch.Clock.Running()
@@ -60,6 +57,13 @@ func (ch *channel) hearWant(p *health.Peer, m *wire.Want) {
 		}
 		from = row.To
 	}
+}
+
+// putsOffWant reports whether a packager's Want goes unanswered. Packagers ask often while a channel is paused, which must not
+// keep a store that is behind from ending the pause. But one that has just started can serve nothing until it has a window.
+func (ch *channel) putsOffWant(p *health.Peer, m *wire.Want) bool {
+	isFirst := (m.Newest || m.To > ch.LiveFrom()) && ch.NoteLiveWant(p)
+	return !isFirst && ch.Clock.Overloaded() && ch.Clock.RanSince(ch.wantedAt) < policy.RepeatWhenOverloaded
 }
 
 // tellWaypoint gives a packager the newest point that an archive has reported, behind any live window.

@@ -35,8 +35,8 @@ func TestALiveFetchBeginsAsSoonAsThereIsRoom(t *testing.T) {
 func TestCopiesAreSpareOnlyWhileAnotherSiteIsSendingTheSlot(t *testing.T) {
 	ref := func(r *trio) Ref { return Ref{Channel: r.ch, Track: 0, Slot: 104} }
 	for name, test := range map[string]struct {
-		then  func(*trio)
-		spare []string
+		then     func(*trio)
+		unneeded []string
 	}{
 		"before the slot's end": {func(*trio) {}, []string{"b", "c"}},
 		"as it ends":            {func(r *trio) { r.deliver(104) }, []string{"b", "c"}},
@@ -72,14 +72,14 @@ func TestCopiesAreSpareOnlyWhileAnotherSiteIsSendingTheSlot(t *testing.T) {
 			r.check(err)
 		}
 		test.then(r)
-		var spare []string
+		var unneeded []string
 		for _, h := range r.hosts {
-			if h.HasOnlySpares(r.ch, 104, r.now) {
-				spare = append(spare, h.name)
+			if h.MayLeaveUnread(r.ch, 104, r.now) {
+				unneeded = append(unneeded, h.name)
 			}
 		}
-		if !slices.Equal(spare, test.spare) {
-			t.Errorf("%s: the copies of %q are spare; want %q", name, spare, test.spare)
+		if !slices.Equal(unneeded, test.unneeded) {
+			t.Errorf("%s: the copies of %q are spare; want %q", name, unneeded, test.unneeded)
 		}
 	}
 }
@@ -87,7 +87,7 @@ func TestCopiesAreSpareOnlyWhileAnotherSiteIsSendingTheSlot(t *testing.T) {
 func TestASpareCopyIsDroppedOnlyOnceMediaIsDecided(t *testing.T) {
 	r := beforeEndOf104(t, 0)
 	c, before := r.hosts[2], r.hosts[2].counters.Complete
-	drops := func(n timeline.Slot) bool { return c.DropSpare(Ref{Channel: r.ch, Track: 0, Slot: n}, r.now) }
+	drops := func(n timeline.Slot) bool { return c.DropUnread(Ref{Channel: r.ch, Track: 0, Slot: n}, r.now) }
 	if drops(104) {
 		t.Error("it was dropped before the slot was decided")
 	}
@@ -105,15 +105,15 @@ func TestASpareCopyIsDroppedOnlyOnceMediaIsDecided(t *testing.T) {
 
 func TestSomeSpareCopiesAreReadAllTheSame(t *testing.T) {
 	r, read := beforeEndOf104(t, 0), 0
-	for n := timeline.Slot(104); n < 104+policy.ReadSparesEvery; n++ {
+	for n := timeline.Slot(104); n < 104+policy.SampleCopiesEvery; n++ {
 		r.encode(n, n+1, true)
 		c := r.hosts[2]
 		c.State(r.ch, ProgressReport{From: "encoder", Now: r.now.Wall.Sub(r.ch.Epoch)}, r.now)
-		if !c.HasOnlySpares(r.ch, n+1, r.now) {
+		if !c.MayLeaveUnread(r.ch, n+1, r.now) {
 			read++
 		}
 	}
 	if read != 1 {
-		t.Errorf("%d slots in %d were read; want 1", read, policy.ReadSparesEvery)
+		t.Errorf("%d slots in %d were read; want 1", read, policy.SampleCopiesEvery)
 	}
 }

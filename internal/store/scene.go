@@ -44,7 +44,7 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 	t.beginScene(sp, &scene)
 	late := ch.Late(last)
 	if late >= ch.Segment/2 && ch.AllOverloaded(sp.From) || ch.catchup.LeavesToSender(t.Track) {
-		scene.OverloadedAfter()
+		scene.MarkOverloaded()
 	}
 	if late >= ch.Segment {
 		ch.routes.MarkFetchFailing(&scene.Sites, sp.From)
@@ -57,14 +57,15 @@ func (t *track) scene(sp *slots.Span) policy.Scene {
 	}
 	ch.comparison.AddTo(&scene, t.Track, sp)
 	scene.Unmatched = routes.Unmatched(t.Track, &scene.Sites)
-	scene.Aged = last < ch.WindowFrom() && !t.HoldsUpPeriod(sp)
+	scene.Aged = t.IsAged(sp)
 	scene.Passed = scene.Late <= -ch.Cfg.Duration() && t.MediaEnd(sp.To) > sp.To
 	ahead := min(-scene.Late, ch.Cfg.Segment.Times(sp.From+1)-ch.HostNow())
 	scene.Early = ahead > ch.Segment && !scene.Passed && !t.IsText() // subtitles may be made in advance
 	t.supply.HurryText(sp, &scene)
 	if scene.MayGiveUp(&sp.Val.Contest) || scene.Subtitles {
 		scene.Statuses = t.supply.Statuses(sp.From)
-		scene.LiveIsLate = scene.Overdue && !scene.Aged && !scene.Unpaired && ch.supply.LiveIsLate()
+		timeMayWin := scene.Overdue && !scene.Aged && !scene.Unpaired
+		scene.LiveIsLate = timeMayWin && ch.supply.LiveIsLate()
 	}
 	return scene
 }

@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
 
 func (r *trio) refilling(region string, id uint64, from, to timeline.Slot) {
 	m := archivedTo(100, id)
-	m.AlsoFrom, m.AlsoTo = from, to
+	m.Verified = m.Verified.Union(span.Range(from, to))
 	for _, h := range r.hosts {
 		h.news().hearRegion(region, m)
 	}

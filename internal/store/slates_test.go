@@ -45,7 +45,7 @@ func eachSideOfTheGate(t *testing.T, test func(t *testing.T, newTrio func(...fun
 					for _, h := range r.hosts {
 						h.outdated = false
 					}
-					r.packagerSays(wire.Versions{})
+					r.packagerSays(lastRelease)
 				}
 				return r
 			})
@@ -120,17 +120,10 @@ func (r *trio) gapInit(n timeline.Slot) (parsed cmaf.Init) {
 	return parsed
 }
 
-// expectSlate checks a gap's format: that of the init segment which it names, or its number while the gate is shut.
+// expectSlate checks the format of the init segment that a gap names.
 func (r *trio) expectSlate(n timeline.Slot, want slate.Format) {
 	r.tb.Helper()
-	gap := r.gap(n)
-	got := slate.Format(gap.Marks.Slate())
-	if r.hosts[1].Writes(outcome.Presented) {
-		got = presentation.Slate(&r.ch.Tracks[0], r.gapInit(n)).Format()
-	} else if !gap.GapInit.IsZero() || !gap.Record.IsZero() {
-		r.tb.Errorf("gap %d has new fields while the gate is shut", n)
-	}
-	if got != want {
+	if got := presentation.Slate(&r.ch.Tracks[0], r.gapInit(n)).Format(); got != want {
 		r.tb.Errorf("gap %d has the format %d; want %d", n, got, want)
 	}
 }
@@ -499,7 +492,7 @@ func TestEveryLeadOutcomeNamesARecordOfTheFormatsSoFar(t *testing.T) {
 	}
 }
 
-// The disks are as the release before left them: no record, and perhaps no media since the low watermark.
+// The disks are as 01d3ce3 left them: no record, gaps that number their format, and perhaps no media since the low watermark.
 func TestAnUpgradedStoreTakesItsFormatsFromItsLedger(t *testing.T) {
 	for _, forgotten := range []timeline.Slot{0, 102} {
 		r := newSlateTrio(t)
@@ -512,6 +505,15 @@ func TestAnUpgradedStoreTakesItsFormatsFromItsLedger(t *testing.T) {
 			if ch.lead().Expire(0, forgotten); len(ch.lead().Ledger()) == 0 {
 				t.Fatal("no gap is decided")
 			}
+			for i, e := range ch.lead().Ledger() {
+				ch.lead().Ledger()[i].Val.Names = outcome.Names{}
+				ch.lead().Ledger()[i].Val.Marks |= outcome.SlateIn(uint8(hevc + twoFramesLate)).If(e.Val.IsGap())
+			}
+			for kept := range ch.lead().AllInits {
+				if presentation.Is(kept) {
+					clear(kept)
+				}
+			}
 			ch.formats, h.outdated = formats.New(ch.Channel, &h.gate, ch.keys, ch.blackouts), false
 			for _, tr := range ch.tracks {
 				tr.formats = ch.formats.Follow(tr.Track)
@@ -521,7 +523,7 @@ func TestAnUpgradedStoreTakesItsFormatsFromItsLedger(t *testing.T) {
 			}
 			ch.formats.RecallRecord(ch.voters.VoterSets())
 		}
-		r.importPlan()
+		r.openGate()
 		r.expectGate(outcome.Newest, "after the upgrade")
 		r.feedIn(0, 108, 110)
 		r.run(5 * time.Second)

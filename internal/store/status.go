@@ -55,13 +55,15 @@ func (s *Store) StatusWith(channels []ChannelStatus, now timeline.Instant) Statu
 	s.clock.Advance(now)
 	status := Status{
 		Name: s.name, Site: s.cluster.Sites[s.site].Name, Tiebreaker: s.book.IsTiebreaker(s.site), Channels: channels,
-		LostState:   s.lostState || slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.voters.NeedsRecovery() }),
-		HoldsBack:   slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.Active() && ch.voters.HeldBelow() > 0 }),
-		Incarnation: s.history.Now.Incarnation, Counters: s.counters, Peers: report.Peers(&s.book),
+		LostState:     s.lostState || slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.voters.NeedsRecovery() }),
+		AwaitsWitness: slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.Active() && ch.voters.AbstainsBelow() > 0 }),
+		Incarnation:   s.history.Now.Incarnation, Counters: s.counters, Peers: report.Peers(&s.book),
 		Writes: s.gate.Version(), Outdated: s.gate.OutdatedPeers(s.peers.All()),
 	}
 	status.FirstVoters = s.standings()
-	status.AwaitsHandover = s.awaitsHandover()
+	if status.LostState {
+		status.AwaitsHandover = s.awaitsHandover()
+	}
 	status.Counters.Fetches = s.fetches.Begun()
 	status.LateCopies, status.LateUnfetched = s.book.LateCopies.Unarchived(), s.lateCopies.Unfetched()
 	switch {
@@ -139,7 +141,7 @@ func (ch *channel) status() ChannelStatus {
 	status.ArchiveLead = max(0, status.Archived-ch.retention.DispensableBelow())
 	status.Ended = ch.voters.End() != 0 && status.Top >= ch.voters.End()
 	status.Voting = ch.Active() && !ch.Self.Starting() && (ch.MembershipAt(status.Now).Member || !ch.voters.AwaitsMembership(status.Now))
-	status.Held = status.Top < ch.voters.HeldUntil()
+	status.Held = status.Top < ch.voters.AbstainsUntil()
 	status.VotersFrom = max(ch.Cfg.First, ch.voters.VoterSets().Last().From)
 	status.Feeds = ch.feedsStatus()
 	status.Keys = ch.keys.Status()

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -109,26 +108,6 @@ func TestAStatusThatWasOvertakenIsIgnored(t *testing.T) {
 	a.news().supply.HearStatus(a.peers.Named(b.name), &wire.Status{Serial: a.news().supply.StatedBy(a.peers.Named(b.name)).Serial - 1, Encoder: wire.EncoderSilent})
 	if got := a.encoderOf(b); got != wire.EncoderOnTime {
 		t.Errorf("b's encoder is in state %d", got)
-	}
-}
-
-// Such a peer speaks only while it ejects some site, and never says what it is bringing.
-func TestAPeerOfTheLastReleaseIsUnknownButForWhatItRepeats(t *testing.T) {
-	r := newTextTrio(t)
-	a, b := r.hosts[0], r.hosts[1]
-	ch, p := a.news(), a.peers.Named(b.name)
-	ch.forgetStatuses()
-	stated := func() gaprule.Status { return ch.tracks[textTrack].supply.Statuses(103)[b.site] }
-	if got := stated(); got.Encoder != wire.EncoderUnknown {
-		t.Errorf("with no word from it, its status is %+v", got)
-	}
-	ch.supply.HearStatus(p, &wire.Status{Encoder: wire.EncoderOnTime, Hints: wire.Hints{Ejects: 2}})
-	if got := stated(); got.Encoder != wire.EncoderOnTime || ch.routes.Sites(103).Peers[b.site].Ejects != 2 {
-		t.Errorf("after its word, its status is %+v", got)
-	}
-	r.hosts = slices.Delete(r.hosts, 1, 2)
-	if r.run(3 * policy.StatusRepeat); stated().Encoder != wire.EncoderUnknown || ch.routes.Sites(103).Peers[b.site].Ejects != 0 {
-		t.Errorf("when it is not repeated, its status is %+v", stated())
 	}
 }
 

@@ -60,16 +60,22 @@ func (t *track) stepSteadily(sp *slots.Span, before *paxos.Record) bool {
 // steadyRoute returns a range's route, if all that the general rules would ask about is as usual.
 func (t *track) steadyRoute(sp *slots.Span) (route policy.Route, steady bool) {
 	ch, n := t.ch, sp.From
-	if ch.s.generalOnly || !t.Differs || !t.IsPlain(sp) || !ch.isOnTime(n) || ch.catchup.LeavesToSender(t.Track) {
+	isUsual := t.Differs && t.IsPlain(sp) && ch.isOnTime(n)
+	if !isUsual || ch.s.generalOnly || ch.catchup.LeavesToSender(t.Track) {
 		return route, false
 	}
 	if role, _ := ch.voters.RoleAt(n); role != slots.Voter || ch.Self.Stuck {
 		return route, false
 	}
-	if t.IsLead() && (ch.keys.Lacking() || t.awaitsCues(sp) || ch.catchup.AwaitsSkips(t.Track, sp)) {
+	if t.IsLead() && t.awaitsDecree(sp) {
 		return route, false
 	}
 	return ch.routes.SteadyRoute(n)
+}
+
+// awaitsDecree reports whether the lead track lacks anything that is decided with it: keys, cues or the marks of a short window.
+func (t *track) awaitsDecree(sp *slots.Span) bool {
+	return t.ch.keys.Lacking() || t.awaitsCues(sp) || t.ch.catchup.AwaitsSkips(t.Track, sp)
 }
 
 // isOnTime reports whether slot n is about to end or has just done so, and began well after the store met the peers that it has.

@@ -135,9 +135,7 @@ func (s *Store) Reconfigure(cluster *config.Cluster, now timeline.Instant) {
 	s.clock.Advance(now)
 	sameNodes := cluster != s.cluster && cluster.EqualButForChannels(s.cluster) // the same plan is taken anew
 	s.cluster, s.book.Cluster = cluster, cluster
-	if !cluster.Inherited {
-		s.OpenGate(cluster.Gate.Version())
-	}
+	s.OpenGate(cluster.Gate.Version())
 	share := cluster.ShareOf(s.name)
 	s.peers.Meet(cluster, share, s.site)
 	unchanged := make(map[uint64]bool, len(share.Channels))

@@ -74,7 +74,7 @@ func TestBeingCutOffDoesNotLengthenAPeersNextEjection(t *testing.T) {
 		r.hosts = all
 		r.run(policy.FirstSuspicion + time.Second)
 	}
-	if all[0].peers.Named("b").Ejection.Holds(r.now.Mono) {
+	if all[0].peers.Named("b").Ejection.Applies(r.now.Mono) {
 		t.Error("b is still ejected")
 	}
 }

@@ -31,6 +31,7 @@ func (t *track) rangeAt(n, limit timeline.Slot) *slots.Span {
 		limit, joins = min(limit, ch.MembershipAt(n).To, roleEnd), true
 		if t.IsLead() {
 			limit = min(limit, ch.blackouts.NextChange(n))
+			limit = min(limit, ch.catchup.NextMarks(n))
 		}
 		if awaited, _ := ch.supply.AwaitedFrom(); n < awaited {
 			limit = min(limit, awaited)

@@ -34,7 +34,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	case n > ch.latestUpload(), isOld && n < ch.LowWatermark.Below && !fills:
 		return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps count from the channel's epoch, %s",
 			ErrOutOfTime, n, ch.Slot(), ch.Cfg.Epoch.UTC().Format(time.RFC3339Nano))
-	case n >= ch.Cfg.End && ch.voters.End() == 0 && ch.Late(ch.Cfg.End-1) > 0 && ch.MembershipAt(ch.Cfg.End-1).Mine:
+	case n >= ch.Cfg.End && ch.isEndOverdue():
 		return false, ErrMayGoOn // it may have missed a file that puts the end off
 	case n >= ch.Cfg.End:
 		return false, nil
@@ -64,10 +64,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return t.beginLate(n, isOld)
 	}
 	if e := t.Decided(n); e != nil {
-		// The bytes are of use only to a store that lacks the chosen ones and may have made the same, or
-		// while they are on time, to tell what its own encoder makes.
-		mayMatch, tells := !e.Val.Held() && (!t.Differs || t.supply.Begun() == n), e.Val.Own() == slots.OwnAbsent && t.supply.Begun() == n
-		return !e.Val.IsGap() && (mayMatch || tells), nil
+		return t.wantsDecided(n, &e.Val), nil
 	}
 	if r := t.Open().At(n); r != nil && r.Val.Own() == slots.OwnComplete {
 		return false, nil
@@ -76,13 +73,30 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	return true, nil
 }
 
+// isEndOverdue reports whether the channel's planned end has passed, and this store has yet to see it decided.
+func (ch *channel) isEndOverdue() bool {
+	last := ch.Cfg.End - 1
+	return ch.voters.End() == 0 && ch.Late(last) > 0 && ch.MembershipAt(last).Mine
+}
+
+// wantsDecided reports whether an upload of the decided slot n is of use. It is to a store that lacks the chosen bytes and
+// may have made the same, or while it is on time, to tell what the site's own encoder makes.
+func (t *track) wantsDecided(n timeline.Slot, e *slots.Entry) bool {
+	isOnTime := t.supply.Begun() == n
+	mayMatch := !e.Held() && (!t.Differs || isOnTime)
+	tells := e.Own() == slots.OwnAbsent && isOnTime
+	return !e.IsGap() && (mayMatch || tells)
+}
+
 // showsTimeToAnother reports whether an outside encoder's slot n is from before a start at which another store votes. Nobody needs its
 // bytes, but only such uploads tell that store that the source is late. Without them it would give the first slots up by its host's clock.
 // A store that has taken that one's place hears them itself, since the other may be dead.
 func (t *track) showsTimeToAnother(n timeline.Slot) bool {
 	ch, first := t.ch, t.ch.MembershipAt(t.ch.Cfg.First)
 	beforeStart := n < ch.Cfg.First && ch.LowWatermark.Below <= ch.Cfg.First
-	return beforeStart && !ch.Cfg.IsCutByCluster() && !t.IsText() && !first.Mine && !first.Inherited
+	isOutsideMedia := !ch.Cfg.IsCutByCluster() && !t.IsText()
+	startsElsewhere := !first.Mine && !first.Inherited
+	return beforeStart && isOutsideMedia && startsElsewhere
 }
 
 // Recipient returns the store of this site that should get an upload which Begin has refused with ErrNotMine.
@@ -117,7 +131,8 @@ func (s *Store) Discount(ref Ref) {
 // AwaitsUpload reports whether a slot is undecided, and this site's encoder has yet to complete it.
 func (s *Store) AwaitsUpload(ref Ref) bool {
 	t, err := s.trackOf(ref.Channel, ref.Track)
-	return err == nil && ref.Slot < t.ch.Cfg.End && t.Awaits(ref.Slot) && !t.Completed(ref.Slot)
+	isUndecided := err == nil && ref.Slot < t.ch.Cfg.End && t.Awaits(ref.Slot)
+	return isUndecided && !t.Completed(ref.Slot)
 }
 
 // OutOfSight reports whether a slot is another store's or far ahead, so that AwaitsUpload says nothing of it.

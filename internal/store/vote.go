@@ -29,38 +29,24 @@ func (t *track) step(sp *slots.Span) {
 
 // contest is step by the general rules, which have an answer to every fault. before is the site's record as it was last saved and told.
 func (t *track) contest(sp *slots.Span, before *paxos.Record) {
-	ch, s, r := t.ch, t.ch.s, &sp.Val
+	ch, r := t.ch, &sp.Val
 	r.Contested = true
-	membership, spared, picked, scene := ch.MembershipAt(sp.From), r.Spared, r.Picked, t.scene(sp)
+	membership, reprieved, picked, scene := ch.MembershipAt(sp.From), r.Reprieved, r.Picked, t.scene(sp)
 	role, _ := ch.voters.RoleAt(sp.From)
-	var wanted policy.Fetch
-	var fetches bool
 	r.CuesDue = role == slots.Voter && t.awaitsCues(sp)
 	r.FormatDue = role == slots.Voter && t.formats.AwaitsFormat(sp)
 	r.SkipsDue = role == slots.Voter && ch.catchup.AwaitsSkips(t.Track, sp)
 	lacksKeys := t.IsLead() && ch.keys.Lacking()
-	switch role {
-	case slots.Voter:
-		if r.SkipsDue {
-			scene.Due = scene.Now + policy.Chores // nothing says when the short window is given up
-			break
-		}
-		if scene.CuesDue = r.CuesDue; r.CuesDue || r.FormatDue {
-			scene.Due = min(scene.Due, scene.Now+policy.Chores) // nothing says when a track is no longer pending, or an init segment has come
-		}
-		if r.KeptBack() || lacksKeys {
-			break
-		}
-		wanted, fetches = r.Step(&scene)
-		if !t.IsText() { // late subtitles say nothing of a site's pictures
-			s.counters.Ejects += ch.routes.Eject(r.Tardy, &scene.Sites)
-		}
-	case slots.Abstainer:
+
+	var wanted policy.Fetch
+	var fetches bool
+	switch {
+	case role == slots.Voter:
+		wanted, fetches = t.vote(r, &scene, lacksKeys)
+	case role == slots.Abstainer:
 		r.Hear(r.Me, paxos.Record{Stage: paxos.Abstains})
-	case slots.Learner:
-		if s.self.Vouched && membership.Member && sp.From < ch.voters.ClosedFrom() {
-			wanted, fetches = r.StepAhead(&scene)
-		}
+	case ch.Self.Vouched && membership.Member && sp.From < ch.voters.ClosedFrom(): // it is about to be a voter
+		wanted, fetches = r.StepAhead(&scene)
 	}
 	if fetches {
 		t.fetch(sp, wanted, &scene)
@@ -68,34 +54,74 @@ func (t *track) contest(sp *slots.Span, before *paxos.Record) {
 	if t.IsLead() && r.Picked != picked && scene.Pick.Mixed {
 		t.WakeOtherTracks(sp.From)
 	}
-	r.Unsaved = r.Unsaved || r.Spared != spared
+	r.Unsaved = r.Unsaved || r.Reprieved != reprieved
 	if t.conclude(sp, before) {
 		return
 	}
+
 	mine := r.Mine()
-	outOfStep := t.OutOfStep(sp)
-	lends := (role != slots.Voter || (r.KeptBack() || lacksKeys) && r.AtRisk(&scene) || r.LacksOffered()) && r.HasCopy() && !outOfStep
-	if s.self.Stuck && slots.IsLacked(sp) { // its offer, and any loan that it has told of, may be waiting for the disk
-		lends = (r.HasCopy() || r.InMemory) && !outOfStep
-	}
-	spare := r.Spare(&scene)
-	news := mine != *before || lends != r.Lending || spare != r.LentSpare || role != r.Role && mine != paxos.Record{}
-	news = news || membership.LacksForOutgoing(r, scene.Own) && r.Supply != scene.Own
-	if s.loans.Tell(t.Track, sp, &scene, ch.retention.PairHasRoom()) {
-		news = true
-	}
-	lost := r.LacksOffered() && (lends || scene.Own == policy.Missing) || outOfStep && mine.Offer.Value == r.OwnValue()
-	if lost != r.Lost[r.Me] {
-		r.Lost[r.Me], news = lost, true
-	}
-	alone := !slices.ContainsFunc(membership.Peers[:], (*health.Peer).Live)
-	onlyNewsMoves := alone && r.HasCopy() && mine.Offered() || fetches && scene.Old && r.Queued[policy.BacklogFetch].Has(wanted.From)
-	queuedAtEncoder := scene.Overdue && scene.Own == policy.Arriving && r.Records == [outcome.Sites]paxos.Record{} && s.clock.BacklogTime() > 0
-	if !onlyNewsMoves && !queuedAtEncoder {
+	hasMoved := mine != *before || role != r.Role && !mine.IsBlank()
+	lacksNow := membership.LacksForOutgoing(r, scene.Own) && r.Supply != scene.Own
+	loansChanged := t.reviewLoans(sp, &scene, role, lacksKeys)
+
+	awaitsPeer := !membership.HasLivePeer() && r.HasCopy() && mine.Offered()
+	awaitsTurn := fetches && scene.Old && r.Queued[policy.BacklogFetch].Has(wanted.From)
+	if !awaitsPeer && !awaitsTurn && !ch.isQueuedAtEncoder(r, &scene) { // only news moves those
 		scene.Due = min(scene.Due, scene.Now+policy.Recheck)
 	}
-	r.Role, r.Lending, r.LentSpare, r.Supply, r.DueAt = role, lends, spare, scene.Own, scene.Due
-	t.tellPeers(sp, news, &scene)
+	r.Role, r.Supply, r.DueAt = role, scene.Own, scene.Due
+	t.tellPeers(sp, hasMoved || lacksNow || loansChanged, &scene)
+}
+
+// vote makes a voter's moves, unless what it would propose is not known yet. It returns any bytes that it needs.
+func (t *track) vote(r *slots.Range, scene *policy.Scene, lacksKeys bool) (wanted policy.Fetch, fetches bool) {
+	if r.SkipsDue {
+		scene.Due = scene.Now + policy.Chores // nothing says when the short window is given up
+		return wanted, false
+	}
+	if scene.CuesDue = r.CuesDue; r.CuesDue || r.FormatDue {
+		scene.Due = min(scene.Due, scene.Now+policy.Chores) // nothing says when a track is no longer pending, or an init segment has come
+	}
+	if r.KeptBack() || lacksKeys {
+		return wanted, false
+	}
+	wanted, fetches = r.Step(scene)
+	if !t.IsText() { // late subtitles say nothing of a site's pictures
+		t.ch.s.counters.Ejects += t.ch.routes.Eject(r.Tardy, &scene.Sites)
+	}
+	return wanted, fetches
+}
+
+// reviewLoans settles which copy the site lends, since it cannot offer it, and whether the one that it did offer is gone.
+// It reports whether that is news to the peers.
+func (t *track) reviewLoans(sp *slots.Span, scene *policy.Scene, role slots.Role, lacksKeys bool) (news bool) {
+	ch, r := t.ch, &sp.Val
+	var lends bool
+	outOfStep := t.OutOfStep(sp)
+	switch {
+	case outOfStep: // its copy would not go with the slot's other tracks
+	case ch.Self.Stuck && slots.IsLacked(sp): // its offer, and any loan that it has told of, may be waiting for the disk
+		lends = r.HasCopy() || r.InMemory
+	case role != slots.Voter, r.LacksOffered():
+		lends = r.HasCopy()
+	case r.KeptBack(), lacksKeys:
+		lends = r.HasCopy() && r.AtRisk(scene)
+	}
+	alternative := r.Alternative(scene)
+	lendsFromMemory := ch.s.loans.Tell(t.Track, sp, scene, ch.retention.PairHasRoom())
+	hasGoneBad := r.LacksOffered() && (lends || scene.Own == policy.Missing)
+	isSetAside := outOfStep && r.Mine().Offer.Value == r.OwnValue()
+	lost := hasGoneBad || isSetAside
+
+	news = lends != r.Lending || alternative != r.LentAlternative || lost != r.Lost[r.Me]
+	r.Lending, r.LentAlternative, r.Lost[r.Me] = lends, alternative, lost
+	return news || lendsFromMemory
+}
+
+// isQueuedAtEncoder reports whether no site has spoken of an overdue range, which waits in the backlog of this one's encoder.
+func (ch *channel) isQueuedAtEncoder(r *slots.Range, scene *policy.Scene) bool {
+	isOwed := scene.Overdue && scene.Own == policy.Arriving
+	return isOwed && r.Records == [outcome.Sites]paxos.Record{} && ch.Clock.BacklogTime() > 0
 }
 
 func (t *track) fetch(sp *slots.Span, wanted policy.Fetch, scene *policy.Scene) {
@@ -130,18 +156,20 @@ func (t *track) conclude(sp *slots.Span, before *paxos.Record) (decided bool) {
 // tellPeers ends a step. It sends the site's part to the peers that lack it, and plans the next look at the range.
 func (t *track) tellPeers(sp *slots.Span, news bool, scene *policy.Scene) {
 	ch, r, age := t.ch, &sp.Val, agenda.AgeOf(scene.Old)
-	peers := ch.MembershipAt(sp.From).Peers[:]
-	for _, p := range peers {
+	membership := ch.MembershipAt(sp.From)
+	for _, p := range membership.Peers {
 		switch {
 		case p == nil:
-		case r.ToldAt[p.Site] == health.Never && !news && (!scene.Overdue || scene.Own == policy.Arriving):
+		case news:
+			t.tellPart(p, sp)
+		case r.ToldAt[p.Site] == health.Never && (!scene.Overdue || scene.Own == policy.Arriving):
 			r.ToldAt[p.Site] = scene.Now // there is nothing to tell yet, and no need to ask
-		case news || p.Live() && r.ToldAt[p.Site] < p.LiveSince && !ch.asksFirst(p, sp):
+		case p.Live() && r.ToldAt[p.Site] < p.LiveSince && !ch.asksFirst(p, sp): // it has been away since it was told
 			t.tellPart(p, sp)
 		}
 	}
 	ch.Due.Wake(age, r.NextLook(age, scene.Now))
-	if slices.ContainsFunc(peers, (*health.Peer).Live) {
+	if membership.HasLivePeer() {
 		ch.Due.Wake(age, scene.Now+policy.Repeat) // its record may be lost
 	}
 }

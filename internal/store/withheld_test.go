@@ -11,11 +11,11 @@ import (
 	"lockstep/internal/protocol/presentation"
 )
 
-func TestAKeylessTrackGetsNoOtherKeyBeforeTheGateOpensAndIsAGapAfter(t *testing.T) {
+func TestAKeylessTrackIsAGapOnEitherSideOfTheGate(t *testing.T) {
 	r := newTrio(t)
 	grid := r.ch.Tracks[0].Grid
 	r.ch.Tracks = []config.Track{{Name: "a", Kind: config.Audio, Grid: grid}, {Name: "v", Kind: config.Video, Grid: grid}}
-	r.ch.Protect.Keys, r.cluster.Gate = "file", config.GateAt(outcome.Presented)
+	r.ch.Protect.Keys, r.cluster.Gate = "file", config.GateAt(outcome.OldestPeer)
 	for _, h := range r.hosts {
 		h.saved = Saved{Batches: [][]byte{new(Store).appendSelf(nil)}}
 		h.mustOpen()
@@ -32,7 +32,7 @@ func TestAKeylessTrackGetsNoOtherKeyBeforeTheGateOpensAndIsAGapAfter(t *testing.
 			}
 		}
 	}
-	for i, withholds := range []bool{false, true} {
+	for i := range 2 {
 		last := 103 + 4*int64(i)
 		air(last-3, last+1)
 		r.run(time.Second / 2)
@@ -43,12 +43,9 @@ func TestAKeylessTrackGetsNoOtherKeyBeforeTheGateOpensAndIsAGapAfter(t *testing.
 		}
 		record, err := presentation.Decode(ch.Tracks[row.RecordName().Track].Init(row.Record()))
 		r.check(err)
-		if record.Withholds(r.ch, picturesTrack) != withholds {
-			t.Errorf("slot %d withholds its pictures: %v", last, !withholds)
+		if !record.Withholds(r.ch, picturesTrack) {
+			t.Errorf("slot %d does not withhold its pictures", last)
 		}
-		if !withholds && record.Key(&r.ch.Tracks[picturesTrack]).ID != [16]byte{} {
-			t.Errorf("slot %d has pictures under another class's key", last)
-		}
-		r.hosts[0].OpenGate(outcome.Corrected)
+		r.hosts[0].OpenGate(outcome.Newest)
 	}
 }

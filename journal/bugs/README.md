@@ -10,19 +10,21 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [dying-slot-is-late-beside-a-tiebreaker](dying-slot-is-late-beside-a-tiebreaker.md) | Beside a tiebreaker, the slot in which a site dies is later on narrow links |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
+| [joined-slots-tag-changes](joined-slots-tag-changes.md) | With parts, the `CUE` tag before a slot that joins the next can change |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
+| [late-booking-archived-empty](late-booking-archived-empty.md) | A booking that is committed after its end is archived with no slots, and reported as lost |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
-| [moved-push-outlasts-a-blackout](moved-push-outlasts-a-blackout.md) | A push that is moved later can air a blackout's last seconds after it |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
-| [overworked-store-keeps-its-channels](overworked-store-keeps-its-channels.md) | A store that is overloaded by its own work keeps its channels, which stall while a site is away |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
-| [push-cut-by-a-restart-loses-its-end](push-cut-by-a-restart-loses-its-end.md) | A push that ends while all encoders restart loses its last segment |
-| [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | Some pushes that are replaced before they have an anchor are not aired |
-| [push-without-a-leader-stays-in-files](push-without-a-leader-stays-in-files.md) | A push that no leader hears of in time stays in files |
+| [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | Pushes that wait for an anchor can lose pictures if they are many, or are moved far |
+| [push-without-a-leader-stays-in-files](push-without-a-leader-stays-in-files.md) | A push that no leader hears of before its wait is over stays in files |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
+| [routes-return-to-short-stalls](routes-return-to-short-stalls.md) | Routes return to a store whose stalls are short |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
+| [slot-before-the-window-holds-up-live](slot-before-the-window-holds-up-live.md) | The slot before a window of gaps waits for an absent site, and holds up the playlist |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [span-opens-with-another-tag](span-opens-with-another-tag.md) | A playlist that starts with an archive span may open with another tag than live gave |
+| [splice-in-another-encoders-part](splice-in-another-encoders-part.md) | With parts, an MPD cuts late if the splice's part is another encoder's |
 | [splice-shares-a-segment](splice-shares-a-segment.md) | In HLS, the pictures after a splice share a segment with the next slot |
 
 ## Limits
@@ -265,6 +267,8 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [first-loss-at-60-hz-seen-late](first-loss-at-60-hz-seen-late.md) | At 60 Hz, a slot could end on a picture that followed a loss |
 | [first-plan-takes-an-oversized-channel](first-plan-takes-an-oversized-channel.md) | A new cluster took a channel whose segments no store would take |
 | [first-scene-cut-costs-a-slot](first-scene-cut-costs-a-slot.md) | A scene cut on an encoder's first boundary could cost its first slot |
+| [joined-slot-has-the-next-ones-tag](joined-slot-has-the-next-ones-tag.md) | In HLS that splits, a slot that joined the next had that one's `CUE` tag |
+| [first-slot-airs-a-worse-copy](first-slot-airs-a-worse-copy.md) | A channel's first slot could air a worse copy than another site had |
 | [first-slots-are-not-filled](first-slots-are-not-filled.md) | The backup filled nothing until the primary had made a whole slot |
 | [first-subtitles-after-a-silence](first-subtitles-after-a-silence.md) | The first subtitles after an outage are lost unless they come early |
 | [first-swing-of-jitter-airs](first-swing-of-jitter-airs.md) | The first swing of jitter in a sound's timestamps left a drop-out, unreported |
@@ -363,6 +367,9 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [feed-false-hole-after-new-rate](feed-false-hole-after-new-rate.md) | A whole feed lost a slot just after its rate was first stated, or fell |
 | [feed-false-hole-at-shorter-delay](feed-false-hole-at-shorter-delay.md) | A whole feed lost a slot where its reorder delay shrank |
 | [feed-fields-counted-as-frames](feed-fields-counted-as-frames.md) | Field pictures made false holes, and hid real ones |
+| [away-site-books-its-dead-store](away-site-books-its-dead-store.md) | A channel that was booked while a site was away was given a store that had died before |
+| [first-encoder-back-waits-longest](first-encoder-back-waits-longest.md) | After a restart of everything, an encoder that came back first got its plan last |
+| [listed-cut-answers-404](listed-cut-answers-404.md) | A live MPD that splits listed segments which answered 404 |
 | [new-channel-gets-a-dead-encoder](new-channel-gets-a-dead-encoder.md) | A channel that was created while a site was silent was given a dead encoder at another |
 | [new-encoder-takes-pushed-feeds](new-encoder-takes-pushed-feeds.md) | Adding an encoder took pushed feeds off air |
 | [old-packager-delays-archiving](old-packager-delays-archiving.md) | A match that gets another store after its end is not archived until its packagers are upgraded |
@@ -522,6 +529,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [moved-archive-leaves-recordings-behind](moved-archive-leaves-recordings-behind.md) | Moving an archive lost what no other region had |
 | [moved-channel-loses-encoders](moved-channel-loses-encoders.md) | After a move by the manual, a channel with real encoders was all gaps |
 | [moved-channel-loses-its-backlog](moved-channel-loses-its-backlog.md) | A channel that was given to another encoder lost what the first had not yet delivered |
+| [moved-push-outlasts-a-blackout](moved-push-outlasts-a-blackout.md) | Pictures that were placed away from when they came could air outside their blackout |
 | [moved-return-changes-nothing](moved-return-changes-nothing.md) | Moving a break's early end got 200 and changed nothing |
 | [moved-start-forgets-init-segments](moved-start-forgets-init-segments.md) | Moving a start made every store forget the init segments that it had confirmed |
 | [moved-track-marked-unfed](moved-track-marked-unfed.md) | After a move, gaps of a track that had had media were listed as H.264 and stereo |
@@ -581,6 +589,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [output-comes-back-as-another](output-comes-back-as-another.md) | An output that was removed and added with a longer delay sent viewers back |
 | [outside-channel-waits-for-own-encoder](outside-channel-waits-for-own-encoder.md) | An outside encoder's channel with no input stalled when the site's own, unrelated encoder hung |
 | [overload-cuts-the-check-short](overload-cuts-the-check-short.md) | Overloaded stores aired damage if the other sites were over 250 ms behind |
+| [overworked-store-keeps-its-channels](overworked-store-keeps-its-channels.md) | A store that is overloaded by its own work keeps its channels, which stall while a site is away |
 | [overload-outlasts-keep](overload-outlasts-keep.md) | An overload that outlasted the encoders' `keep` lost the stalled channels' segments |
 | [oversized-channel-accepted](oversized-channel-accepted.md) | A channel whose every segment would pass 64 MiB was accepted |
 | [own-earlier-file-taken-for-stale](own-earlier-file-taken-for-stale.md) | A host that was put back on its own earlier cluster file lost its folder with its disk |
@@ -671,6 +680,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [stalled-synthetic-encoders-cut-short](stalled-synthetic-encoders-cut-short.md) | In the simulator, synthetic encoders that stalled together while their clocks were slewed closed one slot short |
 | [starting-packager-refuses-saved-segments](starting-packager-refuses-saved-segments.md) | A packager that had just started refused segments that two sites held |
 | [starved-ffmpeg-loses-its-backlog](starved-ffmpeg-loses-its-backlog.md) | An ffmpeg that fell 15 s behind was ended, and the slots that it owed were lost |
+| [starved-store-puts-off-the-only-copy](starved-store-puts-off-the-only-copy.md) | A store that had been starved told its encoder to hold back a slot's only copy |
 | [stated-bandwidth-too-low](stated-bandwidth-too-low.md) | Stated bandwidths left out boxes and encryption |
 | [status-counts-parts-as-segments](status-counts-parts-as-segments.md) | `status` called a low-latency channel late at three parts |
 | [step-back-taken-for-reordering](step-back-taken-for-reordering.md) | After a small step back, later losses aired as frozen pictures |
@@ -949,5 +959,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A push stayed at a site that was cut off from the others |
 | [hlsjs-skips-an-interstitial](hlsjs-skips-an-interstitial.md) | hls.js could stall at an interstitial, and show no advertisement |
 | [split-outputs-can-be-late](split-outputs-can-be-late.md) | An output that splits could be later than promise 5 allows |
+| [push-cut-by-a-restart-loses-its-end](push-cut-by-a-restart-loses-its-end.md) | A push that ended while all encoders restarted lost its last segment |
 | [push-in-an-election-loses-its-start](push-in-an-election-loses-its-start.md) | An event lost the start of a push that came while the control log had no leader |
 | [dropped-channel-crashes-a-store](dropped-channel-crashes-a-store.md) | A store crashed as a link returned, if it had dropped a channel meanwhile |

@@ -6,4 +6,4 @@
 
 **Fix.** A store's status says when an encoder last hung up. Its site counts again once it has delivered a slot that began after that. An outside encoder makes no progress reports, so its restart is [a bug of its own](can-stop-misses-an-outside-encoder.md).
 
-**Test.** `TestARunningClusterIsUpgradedNodeByNode`
+**Test.** `TestAClusterWithAControlLogIsUpgradedNodeByNode`

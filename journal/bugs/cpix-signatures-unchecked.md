@@ -11,4 +11,4 @@ So `ca_file` now also goes with `cpix`, and says who must have signed. Only the 
 
 **Cost.** Whoever corrects a signed file must remove its signature. Until then, a channel goes on with its last keys.
 
-**Tests.** `TestAFileWhoseSignatureIsWrongIsRefused`, `TestAFileIsUsedOnlyAsItsSignerLeftIt`, `TestAFileOfKeysGetsNoSignersUntilTheGateOpens`, `FuzzSignedFile`
+**Tests.** `TestAFileWhoseSignatureIsWrongIsRefused`, `TestAFileIsUsedOnlyAsItsSignerLeftIt`, `FuzzSignedFile`

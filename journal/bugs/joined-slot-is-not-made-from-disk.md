@@ -18,6 +18,6 @@ A late feed's pieces that are still to air become the new stretch's.
 - A restart before the new push had its anchor forgot the join.
 - A replay could start its runs from a keyframe of the stretch before, and so miss its own stretch's first.
 
-**What is left.** A push that [ends while all encoders restart](push-cut-by-a-restart-loses-its-end.md) loses its last segment.
+A push that [ended while all encoders restarted](push-cut-by-a-restart-loses-its-end.md) was fixed later.
 
 **Tests.** `TestAJoinedSlotIsMadeWholeFromDisk` and `TestARestartOfAllEncodersAroundAReconnectCostsNoPicture`.

@@ -13,4 +13,4 @@ Until the gate opens, new packagers do just as it does: they list the track, and
 
 **On real processes,** with one packager of each release, the 4K track answered 503 in both from the moment that two stores were upgraded. Their manifests were equal, and the track came back with its key. Two older stores decide without the third, so nothing can act sooner.
 
-**Tests.** `TestAKeylessTrackGetsNoOtherKeyBeforeTheGateOpensAndIsAGapAfter`, `TestBeforeTheGateOpensAKeylessTrackIsListedButNotServed`
+**Tests.** `TestAKeylessTrackIsAGapOnEitherSideOfTheGate`, `TestBeforeTheGateOpensAKeylessTrackIsListedButNotServed`

@@ -10,4 +10,4 @@ Meanwhile such a track is [listed and not served](keyless-track-airs-during-an-u
 
 **Cost.** The older faults last until the last store or packager is upgraded.
 
-**Tests.** `TestAKeylessTrackGetsNoOtherKeyBeforeTheGateOpensAndIsAGapAfter`, `TestAProtectedChannelGainsNoTrackUntilTheGateOpens`, `TestAnInitSegmentAsksForATenBitSlateOnlyOnceEveryPackagerMakesOne`, `TestAnOlderPackagerMakesTheSameSlateOfWhatAStoreSavesBehindTheGate` and `TestARecordHasBitratesOnlyFromTheirChange`
+**Test.** Such a packager [can no longer take part](../oldest-peer.md), which `TestAnEnvelopeOfAReleaseBeforeTheOldestPeerIsRefused` checks.

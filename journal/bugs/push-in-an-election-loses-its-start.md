@@ -32,7 +32,7 @@ Of the two that it gave up on, one was still being encoded. The other's push had
 
 **What is left.**
 
-- A push [stays in files](push-without-a-leader-stays-in-files.md) if no leader comes before the booking's parked slot, or if it ends and all its encoders restart first.
+- A push [stays in files](push-without-a-leader-stays-in-files.md) if no leader comes before the booking's parked slot.
 - The disk's room is shared by an encoder's channels, and the oldest input goes first, as when stores are away.
 
 **Tests.** `TestAnEventStartsWithAPushThatCameWhileNoMemberLed` has the leader's side, and `TestAPushIsReadAndReportedUntilALeaderStartsItsChannel` the encoder's.

@@ -1,6 +1,6 @@
 # A simulated run now and then passes three segments, for a reason that is not known (open)
 
-**Found by** the simulator, in about one of 10,000 fresh seeds. A sweep's run ends at its first late slot. The marked seeds are played on: their lateness must be over within 8 s, and the rest of the run is judged. When that bound was set, two were late, for 0.5 s and 6.1 s.
+**Found by** the simulator, in about one of 3,000 fresh seeds in the latest sweep. A sweep's run ends at its first late slot. The marked seeds are played on: their lateness must be over within 8 s, and the rest of the run is judged. When that bound was set, two were late, for 0.5 s and 6.1 s.
 
 **Traced.** Of the first four seeds, one was [a question that was not relayed](question-not-relayed-to-deaf-store.md). Three had stores with little to spare, [after a pause](busy-stores-come-back-late.md) or [with a site down](busy-stores-late-after-site-loss.md).
 
@@ -41,7 +41,7 @@ A later sweep, and 2,700 seeds that each played one hard scene or fault, had the
 | Subtitles beside a gap are not said to be missing until the deadline. A store restarts just then, the next dies as the ballot begins, and the first may not vote yet. | 2008810000010 with the scene "stores restart in quick turns" |
 | [Stores come back with little to spare.](busy-stores-come-back-late.md) | 2008820000474, and 8810000095 and 8810000140 with that scene |
 
-**Test.** `TestTheSeedsThatASweepFoundLateAreOnTime` plays those seeds. Only 13 keep a mark: seven that have been late, and six that have stores with little to spare.
+**Test.** `TestTheSeedsThatASweepFoundLateAreOnTime` plays those seeds. Four keep a mark.
 
 Of 74,000 seeds on `d820a84`, these were late and are not traced: 9100002736, 9100005654, 9100029309, 9100030422, 9100038530, 9100038828 and 9100058926.
 
@@ -67,4 +67,24 @@ Seed 10799303634 has since been late first for a viewer, and not at the edge. It
 
 Seeds 1007700011053 and 7700000452 are still working off the backlog of a recovery's hold when the judge's time is up. In the first, the slot's second vote had just been cast. The second has yet to free a file.
 
-Twelve of the thirteen marked seeds had stopped being late, so their marks proved nothing. They must now be on time, and only 516000007845 is marked. Of 6,000 fresh seeds, 9100002086 and 9100002254 were late, both before and after the change to silent encoders. Neither is traced.
+Twelve of the thirteen marked seeds had stopped being late, so their marks proved nothing. They must now be on time, and of those only 516000007845 is marked. Of 6,000 fresh seeds, 9100002086 and 9100002254 were late, both before and after the change to silent encoders. Neither is traced.
+
+In [30,450 seeds on `9b6c3242`](../everything-run-again.md#the-simulator), most of the late ones had [one cause](slot-before-the-window-holds-up-live.md). These ten did not.
+
+| Seeds | What is known |
+|---|---|
+| 1250740000566, 250730003790, 3250740005646, 750740001662, 750740001746 | [Busy stores](busy-stores-come-back-late.md) come back from a pause or an outage. |
+| 1250740001631 | It is still working off the backlog of a recovery's hold, at an even pace, when the judge's time is up. |
+| 1250740001694, and 740000632 with a tiebreaker | After a pause, a starved third site has the only copy of a slot that the first window needs. It is fetched just too late. |
+| 1000730006024 | After a pause, two sites offer different copies of a slot. Its route turns to the third site as receiver, which has missed the file that starts the track and so fetches nothing. The two wait 2 s for it before they hold a ballot. |
+| 2250740004628 | After power cuts, the only copy of a short window's first edge looks damaged. The pair waits for a better one until 4.75 s after the slot's end, which is about 5 s after they met. |
+
+These are from later sweeps. No fix was tried. The first is marked, as are the two rows above. `TestAFileOfCorruptLateCopiesIsFreedInTime` marks the last. 750007200390 and 1250760002674 now take another course and pass, which proves nothing.
+
+| Seed | What is known |
+|---|---|
+| 250760000694 | In a slot that a short window leaves out, one site had the primary input and two the backup. A site votes on the lead track only once it holds that input's other tracks, and those are put off until the window is agreed. So each waits for the other. Fetching them would also cost every pause in which one site was on the backup. |
+| 750007200390 | [Busy stores](busy-stores-come-back-late.md) come back from a pause. One has a copy, and a second fetches it only 2.4 s after its offer. |
+| 250940000598, 250940000066, 1250940000030, 1250930000292 | The first has [busy stores](busy-stores-come-back-late.md). In the next two a site returns with nothing under load, and in the last, disks fill. None is traced. The middle two took this course with [a fix to the first slot](first-slot-airs-a-worse-copy.md), and fail alike if its wait is kept to a channel's start. Of 400 seeds of their scene, with evidence, three were late without that fix and two with it. |
+| 1250760002674 | It is not late, but has a needless DASH Period. A busy store that has just started marks its offer as following a pause, 1.5 s after its peers decided the slot that it lacks. Under overload a peer follows such a mark, to save a ballot. |
+| 1000760003013 | It is not late, but a store still has a media file 84 s after the last fault. The file's other six copies are corrupt, and the store counts six late copies of gaps, which it keeps until they are safe. It costs only room. Whether the file goes later was not checked. |

@@ -11,4 +11,4 @@ A span that was given up for want of a late copy stays so until that is back too
 
 **Cost.** None that we know of.
 
-**Test.** `TestASpanThatComesBackAfterItWasGivenUpIsOwedAgainOnceEveryMemberKnowsHow`
+**Test.** `TestASpanThatComesBackAfterItWasGivenUpIsOwedAgain`

@@ -10,4 +10,4 @@
 
 **Closed** by refusing to salvage while the version gate still admits that release.
 
-**Test.** `TestSalvageWaitsUntilEveryPackagerCanSayWhatItHolds`
+**Test.** Such a packager [can no longer take part](../oldest-peer.md), which `TestAnEnvelopeOfAReleaseBeforeTheOldestPeerIsRefused` checks.

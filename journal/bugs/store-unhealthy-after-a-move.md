@@ -6,4 +6,4 @@
 
 **Fix.** Its status says that it has left the channel, and such a channel does not count as stalled.
 
-**Test.** `TestARunningClusterIsUpgradedNodeByNode`
+**Test.** `TestWhatTheSecondReleaseHadInForceIsImported`

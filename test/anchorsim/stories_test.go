@@ -124,7 +124,6 @@ func TestRecoverKeepsTheChannelsTime(t *testing.T) {
 			w.run(10 * second)
 			for _, s := range lost {
 				s.voter().core.Recover(s.voter().instant())
-				s.voter().core.OpenGate(outcome.Presented) // as the outcomes that it recalls from a packager would
 			}
 		})
 		w.expectAfter("the timestamps jump again", 2, func() { w.jump(anchor.Primary) })

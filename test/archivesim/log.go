@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lockstep/internal/control/catalog"
+	"lockstep/internal/plan/document"
 )
 
 // replicatedLog stands in for the log and its leader. It keeps every revision, since packagers follow it late.
@@ -42,7 +43,7 @@ func (l *replicatedLog) commit(commands ...catalog.Command) {
 		err := next.Apply(c, l.clock())
 		l.require(err == nil, "the catalog refused a command: %v", err)
 		if l.trace != nil {
-			l.note("committed", string(c.Encode()))
+			l.note("committed", string(document.Of(c)))
 		}
 	}
 	l.revisions = append(l.revisions, &revision{state: next})

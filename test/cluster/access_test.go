@@ -173,7 +173,7 @@ func TestRoleAndSiteLimitWhatACertificateMayDo(t *testing.T) {
 		{"north-packager-1", "GET /status", nil, []string{admin, scheduler, reader, operator}},
 		{"north-packager-1", "GET /metrics", nil, []string{admin, scheduler, reader, operator}},
 		{"north-packager-1", "GET /archive/v1/keys/ch001?limit=1", nil, []string{admin, scheduler, operator, packager}},
-		{source, "GET /record", nil, []string{admin, scheduler, operator}},
+		{source, "GET /record", nil, []string{admin, scheduler, operator, source}},
 		{source, "POST /faults", []byte("{}"), []string{admin, scheduler, operator}},
 		{"ashford-store-1", "POST /v1/channels/ch001/takedowns", nil, []string{admin, operator}},
 		{"ashford-store-1", "POST /v1/catalog", nil, []string{admin, operator}},

@@ -35,7 +35,7 @@ func serveAPI(t *testing.T, c *rig.Cluster) (stop func()) {
 	seed, err := draft.Seed(file, "format", time.Now())
 	rig.Must(t, err)
 	plan, member := state.New(), c.Config.Sites[2].Member()
-	log := &raftlog.Local{Machine: plan, Now: time.Now}
+	log := &loneLog{machine: plan, results: map[string]raftlog.Result{}}
 	_, err = log.Propose(t.Context(), raftlog.Proposal{Data: seed.Encode()})
 	rig.Must(t, err)
 	listener, err := net.Listen("tcp", member.Address)

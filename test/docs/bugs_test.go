@@ -11,7 +11,7 @@ import (
 
 var (
 	markedBug = regexp.MustCompile(`openbug\.Expect\([\w.]+, "([a-z0-9-]+)"`)
-	linkedBug = regexp.MustCompile(`\(journal/bugs/([a-z0-9-]+)\.md\)`)
+	linkedBug = regexp.MustCompile(`\((?:\.\./)?journal/bugs/([a-z0-9-]+)\.md\)`)
 )
 
 func named(pattern *regexp.Regexp, texts ...string) (bugs []string) {
@@ -40,7 +40,21 @@ func TestTheJournalTheMarkedTestsAndTheKnownIssuesNameTheSameBugs(t *testing.T) 
 	if marked := named(markedBug, slices.Collect(maps.Values(files(t, "_test.go")))...); !slices.Equal(marked, open) {
 		t.Errorf("tests are marked for\n%v, and the journal has open\n%v", marked, open)
 	}
-	if listed := named(linkedBug, pages["README.md"]); !slices.Equal(listed, open) {
-		t.Errorf("the README lists\n%v, and the journal has open\n%v", listed, open)
+	if listed := named(linkedBug, pages["docs/known-issues.md"]); !slices.Equal(listed, open) {
+		t.Errorf("docs/known-issues.md lists\n%v, and the journal has open\n%v", listed, open)
+	}
+}
+
+func TestTheReadmeHasTheFirstFiveKnownIssues(t *testing.T) {
+	pages := files(t, ".md")
+	inOrder := func(page string) (bugs []string) {
+		for _, match := range linkedBug.FindAllStringSubmatch(pages[page], -1) {
+			bugs = append(bugs, match[1])
+		}
+		return bugs
+	}
+	all := inOrder("docs/known-issues.md")
+	if listed, worst := inOrder("README.md"), all[:min(5, len(all))]; !slices.Equal(listed, worst) {
+		t.Errorf("the README lists\n%v, and docs/known-issues.md begins with\n%v", listed, worst)
 	}
 }

@@ -3,14 +3,12 @@ package inputs
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"lockstep/internal/plan/config"
-	"lockstep/internal/transport/pki"
 	"lockstep/test/rig"
 )
 
@@ -24,27 +22,6 @@ type segment struct {
 func (f *Feed) Published(t testing.TB, from, to int) Slots {
 	t.Helper()
 	return f.decode(t, from, f.segments(t, f.Channel.Tracks[0], from, to), f.segments(t, f.Channel.Tracks[1], from, to))
-}
-
-// Copies is Published for the copies on one site's disk. Where it has the published copy as well as its own, that is the one.
-func (f *Feed) Copies(t testing.TB, site, from, to int) Slots {
-	t.Helper()
-	store := f.Config.Sites[site].Stores[0]
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: f.Credentials(pki.OperatorName).ClientTLS(store.Name)}}
-	defer client.CloseIdleConnections()
-	var tracks [2][]segment
-	for i, track := range f.Channel.Tracks[:2] {
-		for _, s := range f.segments(t, track, from, to) {
-			status, body, err := rig.Get(t, client, fmt.Sprintf("https://%s/copies/%s/%s/%s", store.Address, f.Channel.Name, track.Name, s.name))
-			rig.Must(t, err)
-			s.media = nil
-			if status == http.StatusOK {
-				s.media = body
-			}
-			tracks[i] = append(tracks[i], s)
-		}
-	}
-	return f.decode(t, from, tracks[0], tracks[1])
 }
 
 func (f *Feed) segments(t testing.TB, track config.Track, from, to int) (segments []segment) {

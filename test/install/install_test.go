@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/base/monitor"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
 	"lockstep/test/rig"
@@ -73,9 +74,9 @@ func TestFromAReleaseArchive(t *testing.T) {
 	t.Parallel()
 	checkout, dir := clone(t), t.TempDir()
 	run(t, checkout, "deploy/release.sh", dir, runtime.GOOS+"/"+runtime.GOARCH)
-	version := strings.TrimSpace(run(t, checkout, "git", "describe", "--tags", "--match", "v[0-9]*", "--always"))
+	version := monitor.Release + "+" + run(t, checkout, "git", "rev-parse", "HEAD")[:8]
 	rig.Must(t, os.RemoveAll(checkout))
-	run(t, dir, "sh", "-c", "sha256sum --check SHA256SUMS && tar --strip-components=1 -xzf lockstep-*.tar.gz")
+	run(t, dir, "sh", "-c", "sha256sum --check SHA256SUMS && tar --strip-components=1 -xzf lockstep-"+version+"-linux-*.tar.gz")
 	run(t, dir, "test", "-s", "LICENSE", "-a", "-s", "THIRD-PARTY-LICENSES", "-a", "-s", "docs/deployment.md", "-a", "!", "-e", "journal")
 	expectLinksResolve(t, dir)
 	program := filepath.Join(dir, "lockstep")

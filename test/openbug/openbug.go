@@ -1,5 +1,5 @@
 // Package openbug marks one assertion of a test as expected to fail, because it shows a bug that the
-// README lists among the known issues.
+// manual lists among the known issues.
 package openbug
 
 import (

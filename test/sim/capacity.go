@@ -10,7 +10,7 @@ import (
 
 const (
 	markExhausted = "disk with no room even for a loan"
-	markHeldUp    = "copy kept out of the reserve"
+	markBlocked   = "copy kept out of the reserve"
 )
 
 // space measures the disk.
@@ -35,8 +35,8 @@ func (s *storeNode) boundedRoom() store.Room {
 // lacksRoom reports whether the disk's capacity rules out beginning a copy.
 func (s *storeNode) lacksRoom(purpose medialog.Purpose) bool {
 	lacks := s.disk.capacity > 0 && s.space().Refusal(purpose) != nil
-	if lacks && purpose == medialog.HeldUp {
-		s.mark(markHeldUp)
+	if lacks && purpose == medialog.Blocked {
+		s.mark(markBlocked)
 	}
 	return lacks
 }

@@ -75,10 +75,10 @@ func TestALoanOutlastsDisksThatAreWhollyFull(t *testing.T) {
 
 // The sites are cut off from each other, and fill their disks. Only one of them has most of the first undecided span.
 func TestDisksThatFillWithUndecidedSpansEmptyAgain(t *testing.T) {
-	playOnSmallDisks(t, markHeldUp, func(w *world) {
+	playOnSmallDisks(t, markBlocked, func(w *world) {
 		heal := each([]outcome.Site{0, 1, 2}, w.splitOthers)
 		w.during(w.dice.between(10*time.Second, 50*time.Second), w.loseInputBeside(w.anySite()))
-		w.awaitRefusing(medialog.HeldUp, 1, 3)
+		w.awaitRefusing(medialog.Blocked, 1, 3)
 		w.during(w.dice.between(10*time.Second, 80*time.Second), heal)
 	})
 }
@@ -99,11 +99,11 @@ func TestAnAbsentSiteDoesNotKeepLiveOffNearlyFullDisks(t *testing.T) {
 		ch := w.channels[0]
 		from := w.liveSlot(ch) + 2
 		lag := max(w.worstLagIn(2*time.Minute), w.worstLagIn(2*time.Minute), w.worstLagIn(2*time.Minute))
-		if lost := ch.unpublished(from, w.liveSlot(ch)-3); lost > 0 || lag > outage+policy.LongestHoldUp+grace {
+		if lost := ch.unpublished(from, w.liveSlot(ch)-3); lost > 0 || lag > outage+policy.LongestBlock+grace {
 			t.Errorf("live trailed by %v, and %d slots that both sites made were lost", lag, lost)
 		}
 	})
-	if r.Violation != nil || r.Marks[markHeldUp] == 0 {
-		t.Errorf("%d copies were held up; violation: %v", r.Marks[markHeldUp], r.Violation)
+	if r.Violation != nil || r.Marks[markBlocked] == 0 {
+		t.Errorf("%d copies were held up; violation: %v", r.Marks[markBlocked], r.Violation)
 	}
 }

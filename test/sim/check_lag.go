@@ -44,7 +44,7 @@ func (w *world) checkLag(ch *channel) {
 		well := func(site outcome.Site) bool {
 			return w.leavesNothingToWaitFor(ch, site, d) && w.wellFor(ch, site, due-ch.Slots(w.cluster.Window+1)+1, config.Forever, d)
 		}
-		if w.now >= w.heldUntil && w.source.steady.lasted(w.now, d) && !w.awaitsFirstKey(ch) && w.linkedFor(int(a), int(b), d) && well(a) && well(b) {
+		if w.now >= w.abstainsUntil && w.source.steady.lasted(w.now, d) && !w.awaitsFirstKey(ch) && w.linkedFor(int(a), int(b), d) && well(a) && well(b) {
 			paired = paired.With(a).With(b)
 		}
 	}

@@ -17,14 +17,6 @@ func (w *world) provenanceAt(site outcome.Site, ref store.Ref) outcome.Provenanc
 	return w.evidenceAt(site, ref).Provenance()
 }
 
-// recorded returns what the store should keep of a provenance.
-func (s *storeNode) recorded(p outcome.Provenance) outcome.Provenance {
-	if !s.core.Writes(outcome.Presented) {
-		return outcome.Provenance{}
-	}
-	return p
-}
-
 // shown returns what packagers are to have of the outcome.
 func (f *fate) shown() outcome.Decree {
 	if f.withheld.IsWithheld() {

@@ -9,6 +9,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 )
 
 // These runs compare lags, which the seeds judge only against three segments. They have the reference load's inputs
@@ -138,6 +139,46 @@ func TestASlowSiteIsNoWorseThanADeadOne(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+// stalls stops a site's store for 60% of the time from now on.
+func stalls(shortest, longest time.Duration) func(*world, outcome.Site) {
+	return func(w *world, site outcome.Site) {
+		var stall func()
+		stall = func() {
+			resume := w.storeAt(site).pause()
+			w.after(w.dice.between(shortest, longest), func() {
+				resume()
+				w.after(w.dice.between(shortest, longest)*2/3, stall)
+			})
+		}
+		stall()
+	}
+}
+
+// worstBeside returns the worst lag from 10 s after a fault of the quickest site, when routes have left it. With that site dead, it is under 400 ms.
+func worstBeside(t *testing.T, fault func(*world, outcome.Site)) time.Duration {
+	return lagsOf(t, 200, func(w *world) lags {
+		fault(w, 0)
+		w.observe()
+		w.runFor(10 * time.Second)
+		return w.lagsIn(time.Minute)
+	}).worst()
+}
+
+func TestRoutesStayOffAStoreThatGoesOnStalling(t *testing.T) {
+	t.Parallel()
+	if worst := worstBeside(t, stalls(10*ms, 150*ms)); worst > 400*ms {
+		t.Errorf("a slot took %v", worst)
+	}
+}
+
+func TestRoutesStayOffAStoreWithShortStalls(t *testing.T) {
+	t.Parallel()
+	stayOff := openbug.Expect(t, "routes-return-to-short-stalls", "a slot took")
+	if worst := worstBeside(t, stalls(2*ms, 40*ms)); worst > 400*ms {
+		stayOff.Errorf("a slot took %v", worst)
 	}
 }
 

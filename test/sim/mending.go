@@ -47,7 +47,11 @@ func (w *world) startMending() *menders {
 		m.members[site] = &mender{host: w.processes[w.cluster.Sites[site].Member().Name].node.(*storeNode)}
 	}
 	for _, s := range w.stores {
-		m.repeat(reports.ReportEvery, func() { m.report(s) })
+		before := s.worked
+		m.repeat(reports.ReportEvery, func() {
+			m.report(s, min(1, float64(s.worked-before)/float64(reports.ReportEvery)))
+			before = s.worked
+		})
 	}
 	m.repeat(250*ms, m.tick)
 	return m
@@ -69,11 +73,11 @@ func (m *menders) reaches(a, b *storeNode) bool {
 	return m.isUp(a) && m.isUp(b) && (a == b || m.net.open(a.place, b.place))
 }
 
-func (m *menders) report(s *storeNode) {
+func (m *menders) report(s *storeNode, locked float64) {
 	if !m.isUp(s) {
 		return
 	}
-	r := reports.Report{Boot: uint64(s.incarnation), Cores: 4, WriteTime: max(s.writeTime, s.disk.slowMedia/2)}
+	r := reports.Report{Boot: uint64(s.incarnation), Cores: 4, Locked: locked, WriteTime: max(s.writeTime, s.disk.slowMedia/2)}
 	if s.disk.votesFail+s.disk.mediaFails+s.disk.full > 0 {
 		r.Trouble = "its disk takes no writes"
 	}

@@ -61,7 +61,11 @@ func TestTheSeedsThatASweepFoundLateAreOnTime(t *testing.T) {
 		11000000903, 11000002443, 16000000671, 16000008001, 7773262, 3400026994, 77301910, 4100024894, 4100037606, 3500051142, 10799303634, 3100020882)
 
 	late := func(t *testing.T) testing.TB { return openbug.Expect(t, "rare-seeds-late", "late at") }
-	playLateSeeds(t, late, 8*time.Second, 516000007845)
+	playLateSeeds(t, late, 8*time.Second, 516000007845, 250760000694, 1000730006024, 2250740004628)
+}
+
+func TestAFileOfCorruptLateCopiesIsFreedInTime(t *testing.T) {
+	playSeeds(t, func(t *testing.T) testing.TB { return openbug.Expect(t, "rare-seeds-late", "has not freed") }, 1000760003013)
 }
 
 func TestASlotAtTheFarEndOfTheWindowWaitsForTheOnlySiteThatHasIt(t *testing.T) {
@@ -117,4 +121,8 @@ func TestAStoreStartsWithOutcomesWhoseRecordItLacks(t *testing.T) {
 // The restart was taken for the end of a stall, after which stores wait 3.5 s for the third site.
 func TestAnEncodersRestartPutsNoGapOff(t *testing.T) {
 	playSeeds(t, unmarked, 770019444)
+}
+
+func TestTheBestCopyOfAChannelsFirstSlotAirs(t *testing.T) {
+	playSeeds(t, unmarked, 250760004675)
 }

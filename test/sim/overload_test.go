@@ -171,3 +171,14 @@ func TestOverloadIsNotTakenForDeath(t *testing.T) {
 		})
 	}
 }
+
+// The slowest store reads its peers' "no copy" while a stale progress report has set its time back. It sets the focus, and so must not run in parallel.
+func TestAStoreThatWasStarvedDoesNotPutOffTheOnlyCopy(t *testing.T) {
+	defer func(was string) { focus = was }(focus)
+	focus = "every store is slow, and the slowest has the only copies"
+	for _, seed := range []uint64{500750001250, 500750001321, 500750001331, 500750001350, 500750001597, 500750001896} {
+		if v := Run(seed, nil).Violation; v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
+}

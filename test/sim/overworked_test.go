@@ -6,13 +6,11 @@ import (
 
 	"lockstep/internal/control/mend"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 // The store's machine never stalls and its disk is quick. It only takes longer over each piece of work than the idle one beside it.
 func TestAnOverworkedStoreIsRelievedWhileASiteIsAway(t *testing.T) {
 	t.Parallel()
-	relieved := openbug.Expect(t, "overworked-store-keeps-its-channels", "live still trails")
 	r := play(0, nil, func(w *world) {
 		buildChannels(w, referenceChannels, 0, 1, func(_ *world, c *config.Cluster) {
 			c.Sites[1].Stores = append(c.Sites[1].Stores, config.Store{Name: "spare", Address: "spare:1", Site: 1})
@@ -26,7 +24,7 @@ func TestAnOverworkedStoreIsRelievedWhileASiteIsAway(t *testing.T) {
 		defer w.storeAt(1).starve(4)()
 		w.runFor(3 * votersWithin)
 		if lag := w.worstLagIn(5 * w.segment()); lag > 3*w.segment() {
-			relieved.Errorf("live still trails by %v, and %d channels have moved", lag, len(m.made))
+			t.Errorf("live still trails by %v, and %d channels have moved", lag, len(m.made))
 		}
 	})
 	if r.Violation != nil {

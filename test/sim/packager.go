@@ -183,11 +183,8 @@ func (p *packagerNode) record(ch *channel) {
 
 // report says that the archive has verified every slot below n. As a real one does, its mark passes over what it lacks below the low watermark.
 func (p *packagerNode) report(cfg *config.Channel, n timeline.Slot) {
-	report := wire.Archived{Archive: p.region.id, Verifies: true, Terms: wire.Terms{Serial: 1}}
+	report := wire.Archived{Archive: p.region.id, Terms: wire.Terms{Serial: 1}}
 	report.Below, report.Verified = max(n, p.core.LowWatermark(cfg)), span.Range(cfg.First, n).Intersect(p.core.Stored(cfg))
-	if p.now < p.upgradedAt {
-		report = wire.Archived{Bookmark: outcome.Bookmark{Below: n}, Archive: report.Archive}
-	}
 	if slices.ContainsFunc(p.cores(), func(node *process) bool { return p.now < node.upgradedAt }) {
 		report.Terms.Serial = 0 // the import comes last
 	}

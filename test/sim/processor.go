@@ -45,8 +45,9 @@ func (p *process) occupy(cost time.Duration) {
 	if p.busyUntil < p.now {
 		p.busySince = p.now
 	}
+	cost *= time.Duration(1 + p.starved)
 	p.worked += cost
-	p.busyUntil = max(p.busyUntil, p.now) + cost*time.Duration(1+p.starved)
+	p.busyUntil = max(p.busyUntil, p.now) + cost
 }
 
 // free reports whether the next event may run now. Less than a millisecond is not worth an event.

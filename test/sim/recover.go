@@ -46,7 +46,7 @@ func (w *world) disaster(givesUp bool) {
 	if givesUp {
 		without = absent
 	} else if len(absent) > 0 {
-		w.heldUntil = lostAt + w.holdTime()
+		w.abstainsUntil = lostAt + w.holdTime()
 	}
 	for _, p := range lost {
 		w.tracef("the operator recovers %s", p.name)
@@ -57,7 +57,7 @@ func (w *world) disaster(givesUp bool) {
 	for _, p := range lost {
 		p.node.(*storeNode).seated.on = true
 	}
-	w.runFor(max(0, w.heldUntil-w.now) + 3*w.segment()) // so that lag is judged while the site is still down
+	w.runFor(max(0, w.abstainsUntil-w.now) + 3*w.segment()) // so that lag is judged while the site is still down
 	back()
 	if !w.lostForGood() {
 		w.awaitRecovery()

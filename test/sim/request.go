@@ -210,7 +210,7 @@ func (c watchedCore) Complete(ref store.Ref, saved store.Copy, init []byte, now 
 	}
 	for _, held := range slices.Backward(s.media.copies) {
 		if held.At == saved.At {
-			held.Provenance = s.recorded(saved.Provenance)
+			held.Provenance = saved.Provenance
 			c.AfterSync(func() { held.savedAt, held.lateBy = s.now, s.live(held.ch)-held.ch.Segment.Times(held.slot+1) })
 			break
 		}
@@ -275,7 +275,7 @@ func (d *draft) settle(c ingest.Copy, done func(store.Location)) {
 	if d.refusal != nil {
 		loan := &heldCopy{Copy: store.Copy{Value: s.weighed(c.Value)}, at: s, init: d.needs}
 		c.Value.Provenance = s.provenanceAt(s.site, d.ref)
-		loan.Provenance = s.recorded(c.Value.Provenance)
+		loan.Provenance = c.Value.Provenance
 		s.channel(d.ref.Channel.ID()).update(d.ref.Track, c.Slot, c.Slot+1, func(f *fate, _, _ timeline.Slot) { f.loans = append(slices.Clip(f.loans), loan) })
 		d.refusal = cmp.Or(s.core.Lend(d.ref, store.Loan{Value: s.weighed(c.Value)}, c.Init, s.instant()), d.refusal)
 		s.later(0, func() { done(store.Location{}) })

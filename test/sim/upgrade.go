@@ -9,12 +9,12 @@ import (
 	"lockstep/internal/protocol/wire"
 )
 
-// RunUpgrade plays a round of faults while the nodes come, one by one, from a release that has no version gate.
-// Such a node is this release's code, with the versions taken out of all that it sends and reads.
+// RunUpgrade plays a round of faults while the nodes come, one by one, from the last release, and the plan is then imported.
+// Such a node is this release's code, with the older version in all that it sends and reads.
 func RunUpgrade(seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(w *world) {
 		c := w.drawCluster()
-		c.Inherited = true
+		c.Inherited, c.Gate = true, config.GateAt(outcome.OldestPeer)
 		w.build(c)
 		var last time.Duration
 		for _, p := range w.cores() {
@@ -35,7 +35,7 @@ func RunUpgrade(seed uint64, trace io.Writer) Result {
 // importPlan begins the control log with what is in force.
 func (w *world) importPlan() {
 	w.spread(edited(w.cluster, func(c *config.Cluster) {
-		c.Inherited = false
+		c.Inherited, c.Gate = false, config.Gate{}
 		for i, ch := range c.Channels {
 			ch.Creation.Imported = true
 			for site, tenures := range w.channels[i].tenures {
@@ -61,19 +61,19 @@ func (p *process) asReadBy(peer *process, header wire.Header, envelope []byte) [
 	if p.now >= max(p.upgradedAt, peer.upgradedAt) {
 		return envelope
 	}
-	if outcome.Version(envelope[0]) != outcome.Ungated {
+	if outcome.Version(envelope[0]) != outcome.OldestPeer {
 		p.failf("gate opened early", "%s sends %s an envelope of version %d", p.name, peer.name, envelope[0])
 	}
 	body := envelope[len(wire.Seal(header, nil)):]
-	header.Versions = wire.Versions{}
+	header.Versions.Reads = outcome.OldestPeer
 	return wire.Seal(header, body)
 }
 
 // checkGated demands that new fields of outcomes travel only in envelopes that an older release refuses.
 func (s *storeNode) checkGated(h wire.Header, decrees ...outcome.Decree) {
 	for _, d := range decrees {
-		if (!d.Names.IsZero() || !d.Provenance.IsZero()) && h.Versions.Writes < outcome.Presented {
-			s.failf("new field before the gate", "%s names a provenance, a record or a gap's init segment", s.name)
+		if d.Keyframes != (outcome.Keyframes{}) && h.Versions.Writes < outcome.Recorded {
+			s.failf("new field before the gate", "%s names keyframes", s.name)
 		}
 	}
 }

@@ -47,7 +47,7 @@ type world struct {
 	// onLate, if set, is told of each look that finds promise 5 broken, and the run goes on. It lets a test bound an open bug.
 	onLate func(*Violation)
 
-	heldUntil time.Duration // until when the live window may wait for slots that a recovery holds back from
+	abstainsUntil time.Duration // until when the live window may wait for slots that a recovery holds back from
 
 	began   time.Time       // true time at the start
 	cluster *config.Cluster // the newest plan

@@ -122,6 +122,7 @@ func TestAClusterWithAControlLogIsUpgradedNodeByNode(t *testing.T) {
 		}
 		c.Channels[0].ArchiveRetention = 100 * time.Hour
 		c.Channels[1].Protect = config.Protection{Keys: config.BuiltInKeys, Rotate: 5 * time.Second}
+		c.Channels[1] = inParts(t, c.Channels[1])
 	}})
 	c.Begin()
 	plain, protected, archived, ended := c.Config.Channels[0], c.Config.Channels[1], c.Config.Channels[2], c.Config.Channels[3]
@@ -136,6 +137,7 @@ func TestAClusterWithAControlLogIsUpgradedNodeByNode(t *testing.T) {
 	seen := published{running: c, from: first + 1, bodies: map[string]string{}}
 	seen.read(0, recording(ended, first+1, first+3600)) // which is whole once the channel has ended
 	seen.add(c.Config.Channels...)
+	clip := c.clip(old, protected, plain.Start(first+1))
 	onAir := *c.Config
 	onAir.Channels = []*config.Channel{plain, protected}
 	verdict := c.Watch(&onAir)
@@ -157,32 +159,35 @@ func TestAClusterWithAControlLogIsUpgradedNodeByNode(t *testing.T) {
 	}
 
 	var outages []judge.Outage
-	upgradeRegion := func(region config.Region) {
-		outages = append(outages, judge.Outage{Window: c.restart(current, c.Processes.At(region.Name)), Part: judge.Packager, Place: region.Name})
-		time.Sleep(3 * plain.Duration()) // so that the watch compares the releases
+	restartRegion := func(program string, region config.Region) {
+		outages = append(outages, judge.Outage{Window: c.restart(program, c.Processes.At(region.Name)), Part: judge.Packager, Place: region.Name})
 	}
-	upgradeRegion(c.Config.Regions[0])
+	restartRegion(current, c.Config.Regions[0])
 	stores := c.Processes.Of("store")
 	last := c.leaderAmong(stores)
 	others := stores.Where(func(n config.Node) bool { return n.Name != last.Name })
 	outages = append(outages, c.upgradeAt(current, others[0].Place, judge.Store))
 	change() // under the old leader
 	outages = append(outages, c.upgradeAt(current, others[1].Place, judge.Store))
+	outages = append(outages, c.upgradeAt(current, last.Place, judge.Store))
 
+	// Until the gate opens, a store and a packager can go back, on what this release has written to their disks.
 	c.succeeds(current, "status", "--can-stop", last.Place)
 	down := time.Now()
 	last.Stop()
 	c.leaderAmong(others)
 	back := c.restart(old, local.Processes{last}).To
 	outages = append(outages, judge.Outage{Window: judge.Window{From: down, To: back}, Part: judge.Store, Place: last.Place})
+	restartRegion(old, c.Config.Regions[0])
 	c.succeeds(current, "channel", "blackout", "end", protected.Name, "--outputs", "uk")
 	change() // under a new one
 
+	restartRegion(current, c.Config.Regions[0])
 	outages = append(outages, c.upgradeAt(current, last.Place, judge.Store))
 	if c.gateIsOpen() == nil {
 		t.Error("the gate has opened while a packager runs the earlier release")
 	}
-	upgradeRegion(c.Config.Regions[1])
+	restartRegion(current, c.Config.Regions[1])
 	rig.Eventually(t, 30*time.Second, c.gateIsOpen)
 	time.Sleep(3 * plain.Duration()) // in the changelog's order, every encoder is still the earlier release's
 	for _, site := range c.Config.Sites {
@@ -191,6 +196,9 @@ func TestAClusterWithAControlLogIsUpgradedNodeByNode(t *testing.T) {
 	change()
 	if report := verdict(outages...); report.Seen.Gaps > 0 || report.Seen.Slots == 0 {
 		t.Errorf("%d gaps in %d slots", report.Seen.Gaps, report.Seen.Slots)
+	}
+	if c.clip(current, protected, plain.Start(first+1)) != clip {
+		t.Error("the clip has other bytes")
 	}
 	c.succeeds(current, "archive", "verify")
 }

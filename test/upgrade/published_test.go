@@ -24,14 +24,14 @@ type published struct {
 
 var links = regexp.MustCompile(`(?m)^([^#\n].*)$|^#EXT-X-(?:MAP|MEDIA|KEY):.*URI="([^":]+)"`)
 
-// add reads the channels' recordings up to now. Their slots must be numbered alike.
+// add reads the channels' recordings up to now. The first one numbers the slots.
 func (p *published) add(channels ...*config.Channel) {
 	p.t.Helper()
 	to := max(channels[0].SlotAt(time.Now()), p.from+1)
 	for _, ch := range channels {
 		for _, folder := range []string{"/live/", "/out/" + p.Config.Outputs[0].Name + "/"} {
 			had := len(p.bodies)
-			master := fmt.Sprintf("%s%s/master.m3u8?start=%d&end=%d", folder, ch.Name, ch.Start(p.from).Unix(), ch.Start(to).Unix())
+			master := fmt.Sprintf("%s%s/master.m3u8?start=%d&end=%d", folder, ch.Name, channels[0].Start(p.from).Unix(), channels[0].Start(to).Unix())
 			p.follow(master, p.read(0, master))
 			for _, whole := range []string{master, strings.Replace(master, "master.m3u8", "manifest.mpd", 1)} {
 				p.bodies[whole] = p.read(0, whole)

@@ -5,6 +5,7 @@ package upgrade_test
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,6 +21,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -27,7 +29,7 @@ import (
 	"lockstep/test/rig"
 )
 
-// The releases from which a cluster can be upgraded. The third is the first with a control log.
+// The releases so far. The third is the first with a control log, and only the last can run beside this one.
 const firstRelease, secondRelease, logRelease, lastRelease = "87e0ef2", "01d3ce3", "1de96a6f", "c35a30af"
 
 // running is a cluster whose nodes can each be of any release.
@@ -91,20 +93,20 @@ func (c running) restart(program string, nodes local.Processes) judge.Window {
 	return judge.Window{From: down, To: time.Now()}
 }
 
-// upgrade follows the changelog: the packagers, then the stores a site at a time, then the encoders.
-func (c running) upgrade(program string, halfWay func()) (outages []judge.Outage) {
-	for _, region := range c.Config.Regions {
-		outages = append(outages, judge.Outage{Window: c.restart(program, c.Processes.At(region.Name)), Part: judge.Packager, Place: region.Name})
-	}
-	for _, role := range []judge.Part{judge.Store, judge.Encoder} {
-		for i, site := range c.Config.Sites {
-			outages = append(outages, c.upgradeAt(program, site.Name, role))
-			if role == judge.Store && i == 1 {
-				halfWay()
-			}
+// upgradeTogether follows the changelog for a release that cannot run beside this one, after a try node by node that must be refused.
+func (c running) upgradeTogether() {
+	c.t.Helper()
+	for _, p := range []*local.Process{c.Processes.Of("packager")[0], c.Processes.Of("store")[0]} {
+		p.Stop()
+		had := filesIn(c.t, p.Data)
+		output, err := rig.Lockstep(c.t, p.Argv[1:]...)
+		if err == nil || !strings.Contains(output, "stop every node") || !maps.Equal(filesIn(c.t, p.Data), had) {
+			c.t.Fatalf("%s gave %v, and went from %v to %v:\n%s", p.Name, err, had, filesIn(c.t, p.Data), output)
 		}
 	}
-	return outages
+	c.restart(rig.Binary(c.t), c.Processes)
+	c.succeeds(rig.Binary(c.t), "control", "status")
+	c.succeeds(rig.Binary(c.t), "export") // the members are sound a moment before they have imported the plan
 }
 
 // upgradeAt restarts a site's stores or its encoders, once the cluster can spare the site.
@@ -112,6 +114,31 @@ func (c running) upgradeAt(program, site string, role judge.Part) judge.Outage {
 	c.t.Helper()
 	c.succeeds(program, "status", "--can-stop", site)
 	return judge.Outage{Window: c.restart(program, c.Processes.At(site).Of(string(role))), Part: role, Place: site}
+}
+
+// history returns the control log's changes, a line each.
+func (c running) history() (lines string) {
+	var page struct{ Changes []json.RawMessage }
+	rig.Must(c.t, json.Unmarshal(c.ask(c.Processes.Of("store")[0], "/v1/history"), &page))
+	for _, change := range page.Changes {
+		lines += string(change) + "\n"
+	}
+	return lines
+}
+
+// clip returns the digest of four seconds of a channel, as a program exports them.
+func (c running) clip(program string, ch *config.Channel, from time.Time) [sha256.Size]byte {
+	path := filepath.Join(c.t.TempDir(), "clip.mp4")
+	c.succeeds(program, "clip", "--channel", ch.Name, "--start", fmt.Sprint(from.Unix()), "--end", fmt.Sprint(from.Unix()+4), "-o", path)
+	file, err := os.ReadFile(path)
+	rig.Must(c.t, err)
+	return sha256.Sum256(file)
+}
+
+func inParts(t *testing.T, ch *config.Channel) *config.Channel {
+	ch, err := ch.InParts(timeline.NewRatio(1, 2))
+	rig.Must(t, err)
+	return ch
 }
 
 // answers returns what every region says at some paths, once each has the given status.
@@ -149,7 +176,7 @@ func recording(ch *config.Channel, from, to int64) string {
 	return fmt.Sprintf("/live/%s/%s/media.m3u8?start=%s&end=%s", ch.Name, ch.Tracks[0].Name, stamp(ch, from), stamp(ch, to))
 }
 
-func TestARunningClusterIsUpgradedNodeByNode(t *testing.T) {
+func TestWhatTheSecondReleaseHadInForceIsImported(t *testing.T) {
 	t.Parallel()
 	old := rig.Release(t, secondRelease)
 	c := layOut(t, old, rig.Options{Channels: 4, Differ: true, Edit: func(c *config.Cluster) {
@@ -194,10 +221,13 @@ func TestARunningClusterIsUpgradedNodeByNode(t *testing.T) {
 		}
 	}
 
+	c.upgradeTogether()
+	unchanged()
+	c.awaitNewMedia(onAir.Channels...)
+	resumed := held.SlotAt(time.Now())
+	time.Sleep(config.MinWindow * held.Duration()) // until the gaps of the stop have left the live window
 	verdict := c.Watch(&onAir)
-	outages := c.upgrade(rig.Binary(t), unchanged)
-	c.succeeds(rig.Binary(t), "control", "status")
-	c.succeeds(rig.Binary(t), "export") // the members are sound a moment before they have imported the plan
+	c.expectNoGap(resumed, held.SlotAt(time.Now()), onAir.Channels...)
 	exported, history := c.Run("export"), c.Run("history", "--channel", ended.Name)
 	for _, want := range []string{"holds:", newcomer, stamp(ended, ended.End), "takedown"} {
 		if !strings.Contains(exported+history, want) {
@@ -210,7 +240,7 @@ func TestARunningClusterIsUpgradedNodeByNode(t *testing.T) {
 	c.Run("control", "confirm")
 	c.Change(func(next *config.Cluster) { next.Channels[0].ArchiveRetention *= 2 })
 	time.Sleep(2 * held.Duration())
-	if report := verdict(outages...); report.Seen.Gaps > 0 || report.Seen.Slots == 0 {
+	if report := verdict(); report.Seen.Gaps > 0 || report.Seen.Slots == 0 {
 		t.Errorf("%d gaps in %d slots", report.Seen.Gaps, report.Seen.Slots)
 	}
 
@@ -228,7 +258,34 @@ func TestARunningClusterIsUpgradedNodeByNode(t *testing.T) {
 	unchanged()
 }
 
-func TestARunningFirstReleaseIsToldToStopAndNothingIsTouched(t *testing.T) {
+// awaitNewMedia waits until every region has a segment of each channel that begins after now.
+func (c running) awaitNewMedia(channels ...*config.Channel) {
+	c.t.Helper()
+	statuses := map[string]int{}
+	for _, ch := range channels {
+		statuses[segment(ch, ch.SlotFrom(time.Now())+1)] = http.StatusOK
+	}
+	c.answers(statuses)
+}
+
+// expectNoGap reads every track's recording of some slots from every region.
+func (c running) expectNoGap(from, to int64, channels ...*config.Channel) {
+	c.t.Helper()
+	recordings := published{running: c}
+	for region := range c.Config.Regions {
+		for _, ch := range channels {
+			for _, track := range ch.Tracks {
+				path := fmt.Sprintf("/live/%s/%s/media.m3u8?start=%s&end=%s", ch.Name, track.Name, stamp(ch, from), stamp(ch, to))
+				if playlist := recordings.read(region, path); strings.Contains(playlist, "#EXT-X-GAP") {
+					c.t.Errorf("region %d answers %s with\n%s", region, path, playlist)
+				}
+			}
+		}
+	}
+}
+
+// upgrade_test.go reads back all that this release had published.
+func TestARunningFirstReleaseIsUpgradedOnlyTogether(t *testing.T) {
 	t.Parallel()
 	first := rig.Release(t, firstRelease)
 	c := layOut(t, first, rig.Options{Edit: func(c *config.Cluster) { c.Window, c.Regions = config.MinWindow, c.Regions[:2] }})
@@ -239,21 +296,46 @@ func TestARunningFirstReleaseIsToldToStopAndNothingIsTouched(t *testing.T) {
 	statuses := map[string]int{segment(ch, slot): http.StatusOK, recording(ch, slot, slot+1): http.StatusOK}
 	before := c.answers(statuses)
 
-	for _, p := range []*local.Process{c.Processes.Of("packager")[0], c.Processes.Of("store")[0]} {
-		p.Stop()
-		had := filesIn(t, p.Data)
-		output, err := rig.Lockstep(t, p.Argv[1:]...)
-		if err == nil || !strings.Contains(output, "stop every node") || !maps.Equal(filesIn(t, p.Data), had) {
-			t.Fatalf("%s gave %v, and went from %v to %v:\n%s", p.Name, err, had, filesIn(t, p.Data), output)
-		}
-		c.restart(first, local.Processes{p})
-	}
-	c.restart(rig.Binary(t), c.Processes)
-	c.AwaitLive()
-	c.succeeds(rig.Binary(t), "channel", "get", ch.Name)
+	c.upgradeTogether()
+	c.awaitNewMedia(ch)
 	if after := c.answers(statuses); !maps.Equal(after, before) {
 		t.Errorf("the regions say\n%v, and said\n%v", after, before)
 	}
+}
+
+// That release served /live/ beside any output, so the plan does not name it.
+func TestTheThirdReleaseIsStoppedAndAllThatItListedIsReadBack(t *testing.T) {
+	t.Parallel()
+	old := rig.Release(t, logRelease)
+	c := layOut(t, old, rig.Options{Channels: 3, Differ: true, Edit: func(c *config.Cluster) {
+		c.Window, c.ArchiveSpan, c.Regions = config.MinWindow, 2, c.Regions[:2]
+		c.Outputs = []config.Output{{Name: "uk"}}
+		c.Channels[1].Protect = config.Protection{Keys: config.BuiltInKeys, Rotate: 10 * time.Second}
+		c.Channels[1] = inParts(t, c.Channels[1])
+	}})
+	c.Begin()
+	plain, protected, withdrawn := c.Config.Channels[0], c.Config.Channels[1], c.Config.Channels[2]
+	first := plain.SlotAt(time.Now())
+	c.succeeds(old, "channel", "blackout", "start", protected.Name, "--outputs", "uk")
+	c.succeeds(old, "cue", "--channel", plain.Name, "--duration", "4s")
+	c.succeeds(old, "takedown", "--channel", withdrawn.Name, "--start", stamp(withdrawn, first), "--end", stamp(withdrawn, first+1), "--yes")
+	time.Sleep(5 * plain.Duration())
+	seen := published{running: c, from: first + 1, bodies: map[string]string{}}
+	seen.add(plain, protected)
+	history, clip := c.history(), c.clip(old, protected, plain.Start(first+1))
+
+	c.upgradeTogether()
+	rig.Eventually(t, 30*time.Second, c.gateIsOpen)
+	c.awaitNewMedia(plain, withdrawn)
+	seen.expectUnchanged()
+	c.answers(map[string]int{segment(withdrawn, first): http.StatusGone})
+	if now := c.history(); !strings.HasPrefix(now, history) {
+		t.Errorf("the history is\n%s\nand was\n%s", now, history)
+	}
+	if c.clip(rig.Binary(t), protected, plain.Start(first+1)) != clip {
+		t.Error("the clip has other bytes")
+	}
+	c.succeeds(rig.Binary(t), "archive", "verify")
 }
 
 // filesIn returns when each file and folder below dir was last written.

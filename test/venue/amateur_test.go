@@ -3,6 +3,7 @@
 package venue
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -137,7 +138,8 @@ func overPoorUplink(t *testing.T, e *event, film string) {
 				sender.Store(from)
 				to = gateway
 			}
-			if random.IntN(50) > 0 {
+			// SRT never repeats the packet that closes it. Without that one, the last segment is only a late copy.
+			if closes := binary.BigEndian.Uint16(packet) == 0x8005; random.IntN(50) > 0 || closes {
 				time.AfterFunc(40*time.Millisecond, func() { _, _ = path.WriteToUDP(packet[:size], to) })
 			}
 		}

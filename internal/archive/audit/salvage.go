@@ -32,9 +32,6 @@ type SegmentID struct {
 // repair, it writes their track objects with fillers in their place, and packagers go on from there.
 // It records in the same way what only a packager still has. Every store and region must answer, or else nothing is known to be lost.
 func (v *Verifier) Salvage(ctx context.Context, ch *config.Channel) ([]SegmentID, error) {
-	if !v.cluster.Gate.Writes(outcome.Corrected) {
-		return nil, errors.New("a packager of 1de96a6f may still run, and cannot say which segments it holds; finish that upgrade first")
-	}
 	lowWatermark, err := v.lowWatermarks.ofTwo(ctx, ch)
 	if err != nil {
 		return nil, err

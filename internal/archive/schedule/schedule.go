@@ -38,9 +38,9 @@ type Visit struct {
 	Obstacle, Hole       error
 }
 
-func (v Visit) isUnfinished() bool { return v.Filling || v.isHeldUp() }
+func (v Visit) isUnfinished() bool { return v.Filling || v.isBlocked() }
 
-func (v Visit) isHeldUp() bool { return v.ExpiryWaits || v.KeptFor != "" || v.Obstacle != nil }
+func (v Visit) isBlocked() bool { return v.ExpiryWaits || v.KeptFor != "" || v.Obstacle != nil }
 
 // Schedule is safe for concurrent use. The zero Schedule is empty. Its times are those of any monotonic clock, and are not negative.
 type Schedule struct {
@@ -193,7 +193,7 @@ func (s *Schedule) Visited(name string, v Visit, now time.Duration) {
 	if c == nil {
 		return
 	}
-	if v.isHeldUp() {
+	if v.isBlocked() {
 		c.postpone(now)
 	} else {
 		c.retry = 0

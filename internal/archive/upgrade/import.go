@@ -92,7 +92,7 @@ func (i *importer) importRules(ctx context.Context, region string) error {
 		var record Record
 		record, err = ReadRecord(ctx, own, claim)
 		records = append(records, record)
-		i.add(catalog.Command{Claim: &catalog.Claim{Region: region, Archive: uint64(claim.ID), Used: i.isSpared(region, claim)}})
+		i.add(catalog.Command{Claim: &catalog.Claim{Region: region, Archive: uint64(claim.ID), Used: i.isReprieved(region, claim)}})
 	}
 	// The first release made no claim, and went by the plan alone. Its archive is claimed when a packager takes it up.
 	if err != nil && !errors.Is(err, blob.ErrNotFound) {
@@ -113,9 +113,9 @@ func (i *importer) importRules(ctx context.Context, region string) error {
 	return nil
 }
 
-// isSpared reports whether a claim still protects recordings that had outlived their retention when it was made.
+// isReprieved reports whether a claim still protects recordings that had outlived their retention when it was made.
 // Used alone does not say so, because 01d3ce3 set it on any archive that it claimed while no other region answered.
-func (i *importer) isSpared(region string, claim ownership.Claim) bool {
+func (i *importer) isReprieved(region string, claim ownership.Claim) bool {
 	staked := time.Unix(claim.Staked, 0)
 	if !claim.Used || i.now.Sub(staked) >= catalog.Notice {
 		return false

@@ -5,16 +5,22 @@ import (
 	"sync"
 )
 
-// release is set by deploy/release.sh, and by the container file.
-var release string
+// Release is the number of the newest section of the changelog.
+const Release = "0.5.0"
 
-// Version returns the release's name, or else the tag or commit that the Go tool stamped into the binary.
+// Version returns Release, and after a plus sign the commit that the Go tool has stamped into the binary, if any.
+// That tells apart two builds of one release.
 var Version = sync.OnceValue(func() string {
-	if release != "" {
-		return release
+	var commit, edited string
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			switch {
+			case setting.Key == "vcs.revision":
+				commit = "+" + setting.Value[:min(8, len(setting.Value))]
+			case setting.Key == "vcs.modified" && setting.Value == "true":
+				edited = ".dirty"
+			}
+		}
 	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
+	return Release + commit + edited
 })

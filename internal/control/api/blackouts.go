@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"lockstep/internal/control/draft"
-	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/protocol/presentation"
@@ -82,7 +82,7 @@ func (c *call) awaitProlongations(channels []string) error {
 	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
 	defer cancel()
 	channels = slices.Clone(channels)
-	for isInTime := true; isInTime; isInTime = raftlog.Pause(ctx, askEndsEvery) {
+	for isInTime := true; isInTime; isInTime = timeline.Sleep(ctx, askEndsEvery) {
 		plan := draft.New(c.state, Cluster, c.now())
 		channels = slices.DeleteFunc(channels, func(name string) bool { return !plan.AwaitsProlongation(name) })
 		if len(channels) == 0 {

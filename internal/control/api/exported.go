@@ -15,7 +15,7 @@ import (
 type Exported struct {
 	Revision uint64         `json:"revision"`
 	File     *document.File `json:"file"`
-	Header   chain.Header   `json:"header,omitzero"` // which a member of 1de96a6f does not give
+	Header   chain.Header   `json:"header,omitzero"`
 }
 
 // originLine is an export's first. Those of 1de96a6f have only the first sentence.

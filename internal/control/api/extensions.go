@@ -75,7 +75,7 @@ func (s *Server) hearEnds(ctx context.Context, all extensions, once bool) {
 	for store := range channels {
 		asking.Go(func() {
 			ask(store)
-			for !once && raftlog.Pause(ctx, askEndsEvery) {
+			for !once && timeline.Sleep(ctx, askEndsEvery) {
 				ask(store)
 			}
 		})

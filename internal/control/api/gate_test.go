@@ -2,22 +2,9 @@ package api
 
 import (
 	"testing"
-	"time"
 
 	"lockstep/internal/control/state"
 )
-
-func TestAProtectedChannelGainsNoTrackUntilTheGateOpens(t *testing.T) {
-	c := newCluster(t, planText(1, "  - {name: film, ladder: hd, start: 2030-01-01T00:00:00Z, protect: {keys: built-in}}\n"))
-	c.commit(&state.Change{Topology: &state.Topology{Document: c.plan().Topology().Document}})
-	c.admin().expect(201, "PUT /v1/ladders/uhd", `[{"name": "2160p", "kind": "video", "rate": 25, "bitrate": "9M", "width": 3840, "height": 2160},
-		{"name": "audio", "kind": "audio", "bitrate": "96k"}]`)
-	change := `{"changes": [{"ladder": "uhd", "from": ` + c.in(time.Minute) + `}]}`
-	c.admin().expect(200, "PATCH /v1/channels/news", change)
-	c.admin().refused(409, "upgraded", "PATCH /v1/channels/film", change)
-	c.upgradeAllBut("a-encoder-0")
-	c.admin().expect(200, "PATCH /v1/channels/film", change)
-}
 
 func TestAFeedGetsNoColourOrDelayUntilTheGateOpens(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
@@ -39,15 +26,6 @@ func TestNothingIsPushedOrConcealedUntilTheGateOpens(t *testing.T) {
 	c.upgradeAllBut("a-encoder-0")
 	c.admin().expect(200, "PATCH /v1/nodes/a-encoder-0", gateway)
 	c.admin().expect(201, "PUT /v1/channels/final", pushed)
-}
-
-func TestAFileOfKeysGetsNoSignersUntilTheGateOpens(t *testing.T) {
-	c := newCluster(t, planText(1, ""))
-	c.commit(&state.Change{Topology: &state.Topology{Document: c.plan().Topology().Document}})
-	const change = `{"key_servers": {"vendor": {"cpix": "keys.xml", "ca_file": "vendor.pem", "systems": ["clearkey"]}}}`
-	c.admin().refused(409, "upgraded", "PATCH /v1/settings", change)
-	c.upgradeAllBut("a-encoder-0")
-	c.admin().expect(200, "PATCH /v1/settings", change)
 }
 
 func TestSubtitlesGetNoWaitUntilTheGateOpens(t *testing.T) {

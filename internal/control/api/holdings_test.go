@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/holdings"
+	"lockstep/test/openbug"
 )
 
 // storesKeep has every store but the silent ones answer, and some say that they may not free a channel's slots.
@@ -192,6 +193,20 @@ func TestAMatchThatEveryRegionHasIsArchivedThoughAnotherChannelHoldsTheCatalogBa
 		if stage := c.plan().Channel("final").Stage; (stage == state.Archived) != recorded {
 			t.Errorf("it is %s, and whether every region has it is %t", stage, recorded)
 		}
+	}
+}
+
+// Its booking was committed only after its end, so the archives had gone on without it.
+func TestAMatchThatNoStoreHasHeardOfIsNotArchived(t *testing.T) {
+	early := openbug.Expect(t, "late-booking-archived-empty", "it is archived")
+	c := newCluster(t, planText(1, ""))
+	c.operator().expect(201, "PUT /v1/channels/final", `{"ladder": "hd", "end": `+c.in(time.Minute)+`}`)
+	c.wait(time.Hour)
+	c.recordedToNow()
+	c.storesSay("news", draft.StoreSays{})
+	c.must(c.members[0].ArchiveEnded(t.Context()))
+	if c.plan().Channel("final").Stage == state.Archived {
+		early.Errorf("it is archived, though no store has decided a slot of it")
 	}
 }
 

@@ -34,7 +34,7 @@ func TestLiveBypassesAnotherOutputOnlyIfThePlanNamesIt(t *testing.T) {
 	c.admin().expect(409, "PATCH /v1/settings", `{"outputs": {"free": null}}`)
 	for _, older := range []string{"b-store-0", "south-0", "a-encoder-0"} {
 		c.upgradeAllBut(older)
-		if open := c.shareOf("north-0").Topology.Gate().Writes(outcome.Corrected); open != (older == "a-encoder-0") {
+		if open := c.shareOf("north-0").Topology.Gate().Writes(outcome.Newest); open != (older == "a-encoder-0") {
 			t.Errorf("with %s on an earlier release, the gate is open: %v", older, open)
 		}
 	}

@@ -24,6 +24,7 @@ type NodeLoad struct {
 	Cores       float64 `json:"cores"`
 	BusyCores   float64 `json:"busy_cores"`
 	Stalled     float64 `json:"stalled"`
+	Locked      float64 `json:"locked"`
 	BookedCores float64 `json:"booked_cores"` // at the busiest moment from now on, as is BookedDisk
 	Disk        int64   `json:"disk"`
 	BookedDisk  int64   `json:"booked_disk"`
@@ -46,7 +47,7 @@ func (c *call) load() (reply, error) {
 			n := NodeLoad{
 				Name: node.Name, Role: node.Role, Place: node.Place,
 				OnAir: len(r.Channels(node.Name, load.Moment(r.Now()))), Channels: len(r.Channels(node.Name, onward)),
-				Cores: h.Cores, BusyCores: h.Busy, Stalled: h.Stalled, BookedCores: booked.Cores, Disk: h.Disk, BookedDisk: booked.Disk,
+				Cores: h.Cores, BusyCores: h.Busy, Stalled: h.Stalled, Locked: h.Locked, BookedCores: booked.Cores, Disk: h.Disk, BookedDisk: booked.Disk,
 			}
 			if s := r.Nodes.Store(node.Name); s != nil && s.Drain {
 				drained[s.Name] = true

@@ -434,7 +434,7 @@ paths:
     get:
       summary: >
         List each store, encoder and packager under `nodes`, with its `channels`, those `on_air`, its `cores`, `busy_cores` and `booked_cores`,
-        its `disk` and `booked_disk` in bytes, the share of the time that it is `stalled`, and any `trouble`. Its `forecast` has each day on which a `place` is short of a `role`: `from` when,
+        its `disk` and `booked_disk` in bytes, the share of the time that it is `stalled` and that a store is `locked`, and any `trouble`. Its `forecast` has each day on which a `place` is short of a `role`: `from` when,
         its `peak`, how many nodes it `has` and `needs`, and the peak's `booked_cores` and `booked_disk`. A booking over 6 hours ahead is accepted
         though there is no room, and its answer then has the header Lockstep-Forecast. It is this member's own view, and needs no quorum.
       x-role: reader

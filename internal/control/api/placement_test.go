@@ -91,6 +91,22 @@ func TestANewChannelIsNotGivenADeadEncoder(t *testing.T) {
 	}
 }
 
+func TestANewChannelKeepsOffNodesThatDiedBeforeTheirSiteWentAway(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	site := []string{"a-store-1", "a-encoder-1", "a-store-0", "a-encoder-0"}
+	c.outlive(site...)
+	c.operator().create("early", `, "group": "g1"`)
+	if store, encoder := c.plan().Channel("early").FirstVoters[0], c.encoderAtA("early"); store != "a-store-1" || encoder != "a-encoder-1" {
+		t.Errorf("its site's nodes went together, and it has left its own for %s and %s", store, encoder)
+	}
+	c.outlive(site[:2]...)
+	c.outlive(site...)
+	c.operator().create("match", `, "group": "g1"`)
+	if store, encoder := c.plan().Channel("match").FirstVoters[0], c.encoderAtA("match"); store != "a-store-0" || encoder != "a-encoder-0" {
+		t.Errorf("it has %s and %s", store, encoder)
+	}
+}
+
 func TestABookingThatIsMadeAgainLeavesItsDeadStore(t *testing.T) {
 	c := newCluster(t, planText(2, ""))
 	keys := `, "group": "g1", "start": ` + c.in(time.Hour)

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -180,11 +182,11 @@ func TestALargeClusterIsSmallAndQuiet(t *testing.T) {
 			before := r.Serial
 			r.do(c)
 			if c.Claim == nil && r.Serial == before {
-				entries, logged = entries+1, logged+len(c.Encode())
+				entries, logged = entries+1, logged+len(encode(c))
 			}
 		}
 	}
-	size := len(r.Encode())
+	size := len(encode(r.State))
 	t.Logf("%d entries and %d bytes in an hour; the state has %d bytes", entries, logged, size)
 	if entries != 60+4*6 || size > 5<<20 {
 		t.Fatal("that is not one Advance a minute and a Reach for each region every ten, in 5 MiB")
@@ -228,38 +230,38 @@ func TestAnyCommandsKeepTheInvariants(t *testing.T) {
 		r := newRig(t, map[string]time.Duration{"north": 10 * time.Hour})
 		for range 40 {
 			r.now = r.now.Add(time.Duration(rapid.IntRange(1, 600).Draw(rt, "minutes")) * time.Minute)
-			c, before, saved := drawCommand(rt, r.State, At(r.now)), r.Clone(), r.Encode()
+			c, before, saved := drawCommand(rt, r.State, At(r.now)), r.Clone(), encode(r.State)
 			err := r.Apply(c, r.now)
-			restored, undecodable := Decode(saved)
+			restored, undecodable := decodeState(saved)
 			if undecodable != nil {
 				rt.Fatal(undecodable)
 			}
-			again, _ := DecodeCommand(c.Encode())
+			again, _ := decode[Command](encode(c))
 			_ = restored.Apply(again, r.now) // its result shows in the bytes
 			switch {
-			case !bytes.Equal(before.Encode(), saved):
+			case !bytes.Equal(encode(before), saved):
 				rt.Fatal("a command changed a clone")
-			case err != nil && !bytes.Equal(r.Encode(), saved):
+			case err != nil && !bytes.Equal(encode(r.State), saved):
 				rt.Fatal("a refused command changed the state")
-			case !bytes.Equal(r.Encode(), restored.Encode()):
+			case !bytes.Equal(encode(r.State), encode(restored)):
 				rt.Fatal("a member that restored a snapshot has another state")
 			}
 			for _, channel := range []string{"news", "match", "other"} {
 				was, is := before.Terms(channel), r.Terms(channel)
 				if !owedAnywhere(is).Within(owedAnywhere(was)) {
-					rt.Fatalf("%s: what had expired is owed again", c.Encode())
+					rt.Fatalf("%s: what had expired is owed again", encode(c))
 				}
 				for _, duty := range is.Duties {
 					old, _ := was.Of(duty.Region)
 					if !duty.Owed.Within(duty.Wanted) {
-						rt.Fatalf("%s: what is owed may be deleted", c.Encode())
+						rt.Fatalf("%s: what is owed may be deleted", encode(c))
 					}
 					keepsAll := old.Wanted.Within(duty.Wanted) && old.Owed.Within(duty.Owed)
 					if c.Advance == nil && c.Confirm == nil && c.Abandon == nil && !keepsAll {
-						rt.Fatalf("%s: %s keeps less of %s with no notice", c.Encode(), duty.Region, channel)
+						rt.Fatalf("%s: %s keeps less of %s with no notice", encode(c), duty.Region, channel)
 					}
 					if !duty.Wanted.Within(old.Wanted) && duty.Widened <= was.Serial {
-						rt.Fatalf("%s: %s wants more of %s, and an earlier CatchUp would still count", c.Encode(), duty.Region, channel)
+						rt.Fatalf("%s: %s wants more of %s, and an earlier CatchUp would still count", encode(c), duty.Region, channel)
 					}
 				}
 			}
@@ -267,19 +269,35 @@ func TestAnyCommandsKeepTheInvariants(t *testing.T) {
 	})
 }
 
+// encode returns a state or a command as the control log has it, inside its own JSON.
+func encode(v any) []byte {
+	text, _ := json.Marshal(v)
+	return text
+}
+
+func decode[T any](text []byte) (v T, err error) {
+	err = json.Unmarshal(text, &v)
+	return v, err
+}
+
+func decodeState(text []byte) (*State, error) {
+	s, err := decode[State](text)
+	return &s, errors.Join(err, s.Validate())
+}
+
 func FuzzDecode(f *testing.F) {
 	r := newRig(f, map[string]time.Duration{"north": day})
 	hold := Command{SetChannel: &SetChannel{Channel: "news", Held: Set{5, 9}}}
 	r.do(hold)
-	f.Add(r.Encode(), hold.Encode())
+	f.Add(encode(r.State), encode(hold))
 	f.Fuzz(func(t *testing.T, state, command []byte) {
-		s, err := Decode(state)
-		c, badCommand := DecodeCommand(command)
+		s, err := decodeState(state)
+		c, badCommand := decode[Command](command)
 		if err != nil || badCommand != nil || s.Apply(c, r.now) != nil {
 			return
 		}
 		s.Terms("news")
-		if _, err := Decode(s.Encode()); err != nil {
+		if _, err := decodeState(encode(s)); err != nil {
 			t.Fatal(err)
 		}
 	})

@@ -113,7 +113,7 @@ type Regain struct {
 	Region  string `json:"region"`
 	Channel string `json:"channel"`
 	Whole   Set    `json:"whole"`
-	// Restored is the part of Whole that an operator had given up. 1de96a6f would pass over it; see Tally.TakesRestored.
+	// Restored is the part of Whole that an operator had given up.
 	Restored Set `json:"restored,omitempty"`
 	// CaughtUp is the region's, from before it listed them.
 	CaughtUp uint64 `json:"caught_up"`

@@ -22,7 +22,7 @@ func (s *State) InForce(region, channel string) (r InForce) {
 	}
 	planned := cmp.Or(p.channel.Retention.Planned, p.region.Retention.Planned)
 	if planned < p.keeps() {
-		p.channel.Holds, p.region.Spared = nil, Wait{}
+		p.channel.Holds, p.region.Reprieved = nil, Wait{}
 		r.Pending, r.Due = planned, p.due().UTC()
 	}
 	return r
@@ -42,20 +42,20 @@ func (s *State) Lapsing(region, channel string) (standing []Hold) {
 // Releasing reports whether a channel's own retention has been shortened, or a hold dropped, and that is yet to take effect in a region.
 func (s *State) Releasing(region, channel string) bool {
 	p := s.pair(region, s.Channels[channel])
-	p.region.Retention.Wait, p.region.Spared = Wait{}, Wait{}
+	p.region.Retention.Wait, p.region.Reprieved = Wait{}, Wait{}
 	return p.due() != 0
 }
 
 // GivenUp returns the times of a channel that an operator has given up in a region.
 func (s *State) GivenUp(region, channel string) Set { return s.Channels[channel].In[region].GivenUp }
 
-// SparedUntil returns when a region will begin to delete from an archive that it found with recordings. It is 0 unless it is waiting for that.
-func (s *State) SparedUntil(region string) Time {
+// ReprievedUntil returns when a region will begin to delete from an archive that it found with recordings. It is 0 unless it is waiting for that.
+func (s *State) ReprievedUntil(region string) Time {
 	r := s.Regions[region]
-	if !r.ordinary(s.Mark).runs(r.Spared) {
+	if !r.ordinary(s.Mark).runs(r.Reprieved) {
 		return 0
 	}
-	return r.Spared.Due
+	return r.Reprieved.Due
 }
 
 // Departure is a region that has left the plan while it owed what no other does. Viewers get 503 for that until Due, and then 410.

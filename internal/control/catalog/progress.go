@@ -43,7 +43,7 @@ func (c Claim) apply(s *State, now Time) {
 	}
 	// What a later archive has is the region's own, perhaps from a backup, and the catalog has the rules for that.
 	if c.Used && len(r.Archives) == 0 {
-		r.Spared = s.newWait(now)
+		r.Reprieved = s.newWait(now)
 	}
 	kept := r.Archives[max(len(r.Archives)+1-maxArchives, 0):]
 	r.Archives = slices.Concat(kept, []Archive{{ID: c.Archive}})

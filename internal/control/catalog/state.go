@@ -108,8 +108,8 @@ type Region struct {
 	Start Time `json:"start,omitzero"`
 	// Left is set once it has left the plan. What it owed stays owed during that notice.
 	Left Wait `json:"left,omitzero"`
-	// Spared stops deleting for a notice, after the region has claimed recordings that the catalog did not know of.
-	Spared Wait `json:"spared,omitzero"`
+	// Reprieved stops deleting for a notice, after the region has claimed recordings that the catalog did not know of.
+	Reprieved Wait `json:"spared,omitzero"`
 
 	// Widened is the Serial at which it last came to want more of every channel, and Behind of any one.
 	// CaughtUp is the Serial under which it has copied all that it wants.

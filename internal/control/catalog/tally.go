@@ -59,8 +59,6 @@ type Tally struct {
 	Editions map[string]uint64
 	// Excused are the packagers that are silent and own no active channel. They hold back no Reach.
 	Excused map[string]bool
-	// TakesRestored says that every member of the log knows Regain.Restored, so that all would apply it alike.
-	TakesRestored bool
 	// Idle says that every channel which has started is archived, so no slot will show the time.
 	Idle bool
 
@@ -141,16 +139,14 @@ func (t *Tally) dueIn(s *State, region string, words []Progress, newest Time) (c
 		return nil
 	}
 	r, all := s.Regions[region], words[0]
+	// A claim makes every store and packager fetch its whole share, so an archive is claimed once, however many packagers find it.
+	claimed := slices.Clone(r.Archives)
 	for _, word := range words {
-		if word.Archive != 0 && indexOf(r.Archives, word.Archive) < 0 {
-			commands = append(commands, Command{Claim: &Claim{region, word.Archive, word.Used}})
+		if word.Archive != 0 && indexOf(claimed, word.Archive) < 0 {
+			commands, claimed = append(commands, Command{Claim: &Claim{region, word.Archive, word.Used}}), append(claimed, Archive{ID: word.Archive})
 		}
 		if word.Regained != nil && word.Regained.Region == region {
-			regain := *word.Regained
-			if !t.TakesRestored {
-				regain.Restored = nil
-			}
-			commands = append(commands, Command{Regain: &regain})
+			commands = append(commands, Command{Regain: new(*word.Regained)})
 		}
 		if word.Archive != all.Archive {
 			all.Archive = 0

@@ -19,3 +19,19 @@ func TestARegionComesFurtherOnlyOnceADeadPackagersChannelsAreSpokenFor(t *testin
 		t.Errorf("before the handover: %v; before the heir has heard of it: %v; after: %v", reaches(Tally{}, 5), reaches(handedOver, 4), reaches(handedOver, 5))
 	}
 }
+
+func TestAnArchiveIsClaimedOnceForAllItsPackagers(t *testing.T) {
+	r := newRig(t, map[string]time.Duration{"north": 30 * day})
+	var tally Tally
+	packagers := []string{"first", "second", "third"}
+	for i, archive := range []uint64{7, 8, 7} {
+		tally.Hear(Progress{Region: "north", Packager: packagers[i], Archive: archive})
+	}
+	var claimed []uint64
+	for _, command := range tally.Due(r.State, map[string][]string{"north": packagers}, r.now) {
+		claimed = append(claimed, command.Claim.Archive)
+	}
+	if !slices.Equal(claimed, []uint64{7, 8}) {
+		t.Errorf("the claims are of %v, want 7 and 8", claimed)
+	}
+}

@@ -43,7 +43,7 @@ func (s *State) Terms(channel string) Terms {
 		terms.Duties = append(terms.Duties, Duty{
 			Region: name, Archives: r.Archives, Left: r.hasLeft(),
 			Keeps: p.keeps(), Wanted: p.wanted(), Owed: p.owed(),
-			MayDelete: !s.Suspended && !r.hasLeft() && !p.runs(r.Spared),
+			MayDelete: !s.Suspended && !r.hasLeft() && !p.runs(r.Reprieved),
 			Due:       p.due(), Widened: max(r.Widened, ch.Widened),
 		})
 	}
@@ -172,7 +172,7 @@ func (p pair) due() (due Time) {
 	for _, h := range p.channel.Holds {
 		waits = append(waits, h.Lapses)
 	}
-	for _, w := range append(waits, p.region.Spared) {
+	for _, w := range append(waits, p.region.Reprieved) {
 		if p.runs(w) {
 			due = max(due, w.Due)
 		}

@@ -3,7 +3,6 @@ package draft
 import (
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/state"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
@@ -14,9 +13,7 @@ func (d *Draft) keepRecording(e *edit) {
 	if e.was == nil || !d.hasStarted(e.was) || wasPutBack(e.record) { // the keys of one that was put back may be wrong
 		return
 	}
-	if d.topology.Gate().Writes(outcome.Corrected) { // an older member would drop it
-		e.next.Recorded = &state.Channel{Name: e.record.Name, Stage: state.Archived, Keys: e.record.Keys, Ladders: e.record.Ladders}
-	}
+	e.next.Recorded = &state.Channel{Name: e.record.Name, Stage: state.Archived, Keys: e.record.Keys, Ladders: e.record.Ladders}
 }
 
 // checkRightsOutlast refuses a deletion that would cut a hold's notice short, and notes the takedowns that must be erased first.

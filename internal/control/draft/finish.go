@@ -126,7 +126,7 @@ func (d *Draft) checkEdits(edits []*edit, old, next *config.Topology) error {
 	active, all := d.state.ChannelCount()
 	for _, e := range edits {
 		before := e.before()
-		err := cmp.Or(d.checkDeletion(e), d.checkAddedTracks(e), d.checkEncoderWaits(e), d.checkPictures(e), d.checkFeedKeys(e), d.checkTriggers(e), d.checkPush(e, next.Nodes()))
+		err := cmp.Or(d.checkDeletion(e), d.checkEncoderWaits(e), d.checkPictures(e), d.checkFeedKeys(e), d.checkTriggers(e), d.checkPush(e, next.Nodes()))
 		if err != nil {
 			return err
 		}

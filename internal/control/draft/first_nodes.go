@@ -84,7 +84,7 @@ func storeInstead(r *load.Room, c *config.Cluster, e *edit, planned *config.Stor
 		}
 	}
 	during := load.Rest(e.is, r.Now())
-	store, _ := r.Pick(takers, during, load.StoreDemand(c, e.is, e.is.First))
+	store := pickInstead(r, planned.Name, takers, during, load.StoreDemand(c, e.is, e.is.First))
 	if canKeep := !planned.Drain && !isAvoided(r, c, planned.Name); canKeep && r.Admits(store, during, load.Demand{}) != nil {
 		return "" // a slow store is better than a refusal
 	}
@@ -106,7 +106,8 @@ func encoderInstead(r *load.Room, c *config.Cluster, ch *config.Channel, site ou
 	if !ch.IsCutByCluster() {
 		return ""
 	}
-	if planned := c.Encoder(site, c.EncoderOf(site, ch)); planned == nil || !planned.Drain && !isAvoided(r, c, planned.Name) && !isShunned(r, c, planned.Name) {
+	planned := c.Encoder(site, c.EncoderOf(site, ch))
+	if planned == nil || !planned.Drain && !isAvoided(r, c, planned.Name) && !isShunned(r, c, planned.Name) {
 		return ""
 	}
 	var takers []string
@@ -115,6 +116,22 @@ func encoderInstead(r *load.Room, c *config.Cluster, ch *config.Channel, site ou
 			takers = append(takers, e.Name)
 		}
 	}
-	encoder, _ := r.Pick(takers, load.Rest(ch, r.Now()), load.EncoderDemand(ch, ch.First))
-	return encoder
+	return pickInstead(r, planned.Name, takers, load.Rest(ch, r.Now()), load.EncoderDemand(ch, ch.First))
+}
+
+// pickInstead returns a taker that is well, or else one that was still heard after the planned node had failed, or else "".
+// While a whole site is away, those are the ones that will come back with it.
+func pickInstead(r *load.Room, planned string, takers []string, during load.Period, need load.Demand) string {
+	if node, err := r.Pick(takers, during, need); err == nil {
+		return node
+	}
+	for _, node := range takers {
+		h := r.Health(node)
+		outlivedIt := h.Heard && h.Silent+load.FailedAfter <= r.Health(planned).Silent
+		if outlivedIt && h.Trouble == "" && r.Fits(node, during, need) == nil {
+			r.Give(node, need)
+			return node
+		}
+	}
+	return ""
 }

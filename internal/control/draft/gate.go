@@ -33,14 +33,10 @@ func (d *Draft) finishGate(next *config.Topology) error {
 	if !d.change.Topology.Gate().Writes(outcome.Recorded) && slices.ContainsFunc(next.Nodes().Outputs, config.Output.NeedsRecorded) {
 		return refuse(Conflict, "an output can have cdns, carry_query, breaks or interstitials only once every store and packager is upgraded")
 	}
-	if d.change.Topology.Gate().Writes(outcome.Corrected) {
+	if d.change.Topology.Version >= outcome.Corrected {
 		return nil
 	}
-	for name, source := range next.Nodes().KeyServers {
-		if source.CPIX != "" && source.CAFile != "" {
-			return refuse(Conflict, "key server %s is a file, so it can have a ca_file only once every store and packager is upgraded", name)
-		}
-	}
+	// The plan is as 1de96a6f left it, so /live/ is served whatever it says.
 	written, err := document.ParseTopology(d.topology.Document)
 	if err != nil {
 		return err
@@ -51,19 +47,6 @@ func (d *Draft) finishGate(next *config.Topology) error {
 	d.change.Topology.RemovedOutputs = nil
 	if removesOther || !servesLive && !reflect.DeepEqual(written.Nodes().Outputs, next.Nodes().Outputs) {
 		return refuse(Conflict, "until every store and packager is upgraded, no output can be removed, and /live/ stays open; wait, or name `live` in `outputs`")
-	}
-	return nil
-}
-
-// checkAddedTracks refuses a track that could not be withheld if its key were late.
-func (d *Draft) checkAddedTracks(e *edit) error {
-	if d.topology.Gate().Writes(outcome.Corrected) || e.was == nil || e.is == nil || e.was.Fingerprint() != e.is.Fingerprint() {
-		return nil
-	}
-	for i := range e.is.Tracks {
-		if name := e.is.Tracks[i].Name; e.is.Encrypts(i) && e.was.Track(name) < 0 {
-			return refuse(Conflict, "channel %s is protected, so track %s can be added only once every store and packager is upgraded", e.is.Name, name)
-		}
 	}
 	return nil
 }

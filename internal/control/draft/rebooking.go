@@ -38,10 +38,6 @@ func (d *Draft) rebookOtherTracks(e *edit, nodes *config.Topology) error {
 			e.is.Rebooked++
 		}
 	}
-	if e.is.Rebooked != 0 && (e.was == nil || e.was.Rebooked == 0) && !d.topology.Gate().Writes(outcome.Corrected) {
-		return refuse(Mistake, "channel %s: until every store and packager is upgraded, it cannot be `%s`, as when another track takes the place of one that `changes` added; "+
-			"move `start` by a segment instead", e.is.Name, rebookedKey)
-	}
 	if e.is.Rebooked == given {
 		return nil
 	}
@@ -55,7 +51,7 @@ func (d *Draft) rebookOffUnfitStores(e *edit, nodes *config.Topology) error {
 	c, removals := nodes.Nodes(), e.before().Removals
 	isSame := func(r config.Removal) bool { return r.End == 0 && r.Fingerprint == e.is.Fingerprint() }
 	i := slices.IndexFunc(removals, isSame)
-	if i < 0 || !d.topology.Gate().Writes(outcome.Corrected) {
+	if i < 0 {
 		return nil
 	}
 	leaves := false

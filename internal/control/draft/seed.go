@@ -61,7 +61,7 @@ func Import(in Inheritance, who string, now time.Time) (*state.Change, error) {
 	in.Catalog = append(slices.Clip(in.Catalog), catalog.Command{Suspend: &catalog.Suspend{On: true}})
 	change, err := first(in, who, now)
 	if err == nil {
-		change.Topology.Version = 0 // a node may have been upgraded only as far as 1de96a6f
+		change.Topology.Version = outcome.OldestPeer // the gate opens once every node has said what it reads
 	}
 	return change, err
 }

@@ -16,13 +16,14 @@ import (
 	"lockstep/internal/base/hedge"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/media/timeline"
 )
 
 const (
 	// ShareFile is the name of a node's share in its folder.
 	ShareFile = "share"
 	// answerTimeout is how long a member may stay silent. It is short, since a paused member holds changes up for as long.
-	answerTimeout = raftlog.Hold + time.Second
+	answerTimeout = raftlog.LongPoll + time.Second
 	// wholeTimeout is for an answer that has begun to arrive, and for handing in a fork.
 	wholeTimeout = time.Minute
 	// retryEvery is the pause after no member had a quorum.
@@ -155,9 +156,14 @@ func (f *Follower) Run(ctx context.Context, lender Lender) {
 			borrowAt, pause = time.Now().Add(pause), min(2*pause, borrowEvery)
 		}
 	}
-	for ctx.Err() == nil {
+	for wereAway := false; ctx.Err() == nil; {
 		var failures []error
-		for _, member := range f.answeringFirst(ctx, f.Members()) {
+		members, oneAnswers := f.answeringFirst(ctx, f.Members())
+		if oneAnswers && wereAway {
+			borrowAt = time.Time{} // there is now a store to borrow from
+		}
+		wereAway = !oneAnswers
+		for _, member := range members {
 			failures = append(failures, f.stayWith(ctx, member))
 			if f.Dir == "" { // an encoder would lose media while it waited for each silent member
 				tryBorrowing()
@@ -167,12 +173,12 @@ func (f *Follower) Run(ctx context.Context, lender Lender) {
 		f.silence = errors.Join(failures...)
 		f.mu.Unlock()
 		tryBorrowing()
-		raftlog.Pause(ctx, retryEvery)
+		timeline.Sleep(ctx, retryEvery)
 	}
 }
 
 // answeringFirst puts the nearest member that answers at all before the others, so that a silent site does not hold up a start.
-func (f *Follower) answeringFirst(ctx context.Context, members []string) []string {
+func (f *Follower) answeringFirst(ctx context.Context, members []string) (_ []string, oneAnswers bool) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	first, err := hedge.FirstWell(ctx, members, retryEvery, func(ctx context.Context, member string) error {
@@ -187,10 +193,10 @@ func (f *Follower) answeringFirst(ctx context.Context, members []string) []strin
 		return answer.Body.Close()
 	})
 	if err != nil {
-		return members
+		return members, false
 	}
 	i := slices.Index(members, first)
-	return slices.Concat(members[i:], members[:i])
+	return slices.Concat(members[i:], members[:i]), true
 }
 
 // stayWith returns why it has left a member.
@@ -224,7 +230,7 @@ func (f *Follower) stayWith(ctx context.Context, member string) error {
 		f.heard = time.Now()
 		f.mu.Unlock()
 		if len(a.Changes.Items) > 0 {
-			raftlog.Pause(ctx, pace)
+			timeline.Sleep(ctx, pace)
 		}
 	}
 }

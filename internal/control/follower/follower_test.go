@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -169,6 +170,35 @@ func TestABorrowedShareGivesWayToAMembers(t *testing.T) {
 		c.Await("it has borrowed", n.has("n-borrowed:1"))
 		c.Start("b", "c")
 		c.Await("it has the true share", n.has("n:true"))
+	})
+}
+
+// lendsOnceUp has nothing until the cluster is back.
+type lendsOnceUp struct {
+	lends
+	up atomic.Bool
+}
+
+func (l *lendsOnceUp) Borrow(ctx context.Context) follower.Copy {
+	if !l.up.Load() {
+		return follower.Copy{}
+	}
+	return l.lends.Borrow(ctx)
+}
+
+func TestANodeThatStartsFirstBorrowsAsSoonAsAMemberIsBack(t *testing.T) {
+	logtest.Run(t, nil, func(c *logtest.Cluster) {
+		c.Change("a", "n=true")
+		c.Stop(all...)
+		lender := &lendsOnceUp{lends: lends{{Key: "n-borrowed", Revision: 99, Value: []byte(`"1"`)}}}
+		n := follow(c, lender)
+		time.Sleep(10 * time.Second)
+		c.Start("a")
+		lender.up.Store(true)
+		time.Sleep(time.Second)
+		if !n.has("n-borrowed:1")() {
+			c.T.Error("it has no plan a second later")
+		}
 	})
 }
 

@@ -3,8 +3,8 @@ package follower
 import (
 	"context"
 
-	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/media/timeline"
 )
 
 // Lender makes a node's share out of other nodes', while no member has a quorum. It returns no items if they have nothing to give.
@@ -41,7 +41,7 @@ func (c Copy) Newest() chain.Position {
 // followPeers takes the changes that were committed while this node was away, for as long as no member can give them.
 // It runs beside the questions to the members, since each silent one holds those up for seconds.
 func (f *Follower) followPeers(ctx context.Context, lender Lender) {
-	for pause := retryEvery / 4; raftlog.Pause(ctx, pause); pause = min(2*pause, askPeersEvery) {
+	for pause := retryEvery / 4; timeline.Sleep(ctx, pause); pause = min(2*pause, askPeersEvery) {
 		if f.Status().Current {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/transport/mtls"
 )
 
@@ -123,7 +124,7 @@ func (s Server) SaveFork(ctx context.Context, node string, share Copy) (bool, er
 }
 
 func (s Server) changes(ctx context.Context, node string, q request) (answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, raftlog.Hold)
+	ctx, cancel := context.WithTimeout(ctx, raftlog.LongPoll)
 	defer cancel()
 	for {
 		changed := s.Member.Changed()
@@ -135,7 +136,7 @@ func (s Server) changes(ctx context.Context, node string, q request) (answer, er
 		if !behind {
 			return answer{}, errors.New("this member's state has been replaced")
 		}
-		if len(a.Changes.Items) > 0 || !q.Wait || !a.Current || !raftlog.Pause(ctx, pace) {
+		if len(a.Changes.Items) > 0 || !q.Wait || !a.Current || !timeline.Sleep(ctx, pace) {
 			return a, nil
 		}
 		select {

@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
+	"lockstep/internal/media/timeline"
 )
 
 const witnessFile = "log-position"
@@ -36,7 +37,7 @@ func Witness(ctx context.Context, o Options) {
 	var listeners sync.WaitGroup
 	defer listeners.Wait()
 	var listening sync.Map // by member
-	for ok := true; ok; ok = raftlog.Pause(ctx, raftlog.Hold) {
+	for ok := true; ok; ok = timeline.Sleep(ctx, raftlog.LongPoll) {
 		for _, member := range w.Members() {
 			_, already := listening.LoadOrStore(member, true)
 			if !already {
@@ -61,7 +62,7 @@ func (w *witness) listen(ctx context.Context, member string) {
 		err := raftlog.CallJSON(asking, w.Client, member, raftlog.WitnessPath, claim, &notice)
 		cancel()
 		if err != nil || !w.keep(claim.Kept, notice) {
-			raftlog.Pause(ctx, retryEvery)
+			timeline.Sleep(ctx, retryEvery)
 			continue
 		}
 		claim.Told = notice.Position

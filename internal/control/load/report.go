@@ -29,11 +29,11 @@ const (
 	// Smoothing is about how many reports make up a node's Busy.
 	Smoothing = 20
 
-	// A node is slow once its Stalled, averaged over about stallSmoothing reports, has been SlowShare or more for slowReports of them.
+	// A node is slow once its Stalled, averaged over about QuickSmoothing reports, has been SlowShare or more for slowReports of them.
 	// So one that loses half its time is slow after 10 s, and one that pauses once is not.
 	// A packager then hands over. Far less than that makes slots late at a store or encoder, so package mend compares those with each other.
 	SlowShare                   = 0.25
-	stallSmoothing, slowReports = 5, 7
+	QuickSmoothing, slowReports = 5, 7
 	// MuchQuicker is how many times less a node must be stalled to take a slow one's channels. If all are slow, their hosts share the cause.
 	MuchQuicker = 3
 
@@ -61,6 +61,8 @@ type Report struct {
 
 	// Stalled is the share of that time for which its work had to wait. Of c35a30af's nodes, only packagers say.
 	Stalled float64 `json:"stalled,omitempty"`
+	// Locked is the share of it for which a store's one lock was taken. Stores of c35a30af do not say.
+	Locked float64 `json:"locked,omitempty"`
 
 	// Disk is how many bytes of media a store can hold, with those that it has.
 	Disk int64 `json:"disk,omitempty"`
@@ -68,7 +70,7 @@ type Report struct {
 	Used int64 `json:"used,omitempty"`
 	// WriteTime is how long a store's last write took, or the one under way if that is longer.
 	WriteTime time.Duration `json:"write_ns,omitempty"`
-	// Reads is the newest version that the node's release reads. 1de96a6f does not say.
+	// Reads is the newest version that the node's release reads.
 	Reads outcome.Version `json:"reads,omitempty"`
 	// Hears names the other stores and the encoders that a store has heard lately. It is a second opinion on a node that a member does not hear.
 	Hears []string `json:"hears,omitempty"`
@@ -94,7 +96,7 @@ func (r Receipt) Aged(by time.Duration) (lapses []time.Duration) {
 
 // Check returns why a report cannot be true.
 func (r *Report) Check() error {
-	if r.Cores < 1 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.Used < 0 || r.WriteTime < 0 || r.WellFor < 0 || r.Stalled < 0 || r.Stalled > 1 {
+	if r.Cores < 1 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.Used < 0 || r.WriteTime < 0 || r.WellFor < 0 || r.Stalled < 0 || r.Stalled > 1 || r.Locked < 0 || r.Locked > 1 {
 		return errors.New("a figure of the report is out of range")
 	}
 	return nil
@@ -102,7 +104,7 @@ func (r *Report) Check() error {
 
 // Health is what a member knows of one node. Its durations count only time in which the member ran.
 type Health struct {
-	// Report is the last one, but that Busy and Stalled are averages.
+	// Report is the last one, but that Busy, Stalled and Locked are averages.
 	Report
 	// Slow says that its work has been waiting steadily.
 	Slow bool
@@ -195,7 +197,8 @@ func (t *Table) Hear(node string, report Report) {
 	r.outlasted = !r.heard && report.Known || r.outlasted && unbroken
 	report.Busy = r.report.Busy + (report.Busy-r.report.Busy)/Smoothing
 	r.lastStalled = report.Stalled
-	report.Stalled = r.report.Stalled + (report.Stalled-r.report.Stalled)/stallSmoothing
+	report.Stalled = r.report.Stalled + (report.Stalled-r.report.Stalled)/QuickSmoothing
+	report.Locked = r.report.Locked + (report.Locked-r.report.Locked)/QuickSmoothing
 	r.report, r.heard, r.heardAt = report, true, t.running
 	if report.Stalled >= SlowShare {
 		r.slowFor = min(r.slowFor+1, slowReports)

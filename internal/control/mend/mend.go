@@ -199,13 +199,13 @@ func (r *relief) otherNodes(isStore bool) (names []string) {
 // takers returns those of some nodes that may take the failed one's channels, least busy first. One that was steady as the other
 // failed shows that the trouble is not the site's. Once the failed one has been away for settleTime, one on probation is better than none.
 func (r *relief) takers(nodes []string) (takers []string) {
-	away := min(max(r.nodes[r.failed].Silent-load.ReportEvery, witnessFor), settleTime)
+	away := min(max(r.nodes[r.failed].Silent-load.ReportEvery, observeFor), settleTime)
 	shares := map[string]float64{}
 	for _, name := range nodes {
 		mayBeStarting := !r.nodes[r.failed].Heard && !r.nodes[name].Outlasted && r.nodes[name].Steady < settleTime
 		isFit := r.Trusted(name) && !mayBeStarting || r.isWell(name) && away == settleTime
 		if isFit && r.nodes[name].Steady >= away {
-			takers, shares[name] = append(takers, name), r.room.Share(name, load.Onward(r.room.Now()), load.Demand{})
+			takers, shares[name] = append(takers, name), r.room.Share(name, load.Onward(r.room.Now()), load.Demand{})+r.nodes[name].Locked
 		}
 	}
 	slices.SortStableFunc(takers, func(a, b string) int { return cmp.Compare(shares[a], shares[b]) })
@@ -228,7 +228,7 @@ func (r *relief) mayReplaceStore(ch *config.Channel) bool {
 	if next == r.failed { // a late source has yet to reach it
 		voters[r.site] = next
 	}
-	present := slices.DeleteFunc(slices.Clone(voters[:]), func(store string) bool { return !r.isWitness(store) })
+	present := slices.DeleteFunc(slices.Clone(voters[:]), func(store string) bool { return !r.isObserver(store) })
 	isAiling := func(store string) bool { return store != r.failed && r.nodes[store].sickFor > ailingAfter }
 	return voters[r.site] == r.failed && len(present) >= outcome.Sites-1 && (isDead || !slices.ContainsFunc(present, isAiling))
 }
@@ -237,7 +237,7 @@ func (r *relief) mayReplaceStore(ch *config.Channel) bool {
 func (r *relief) mayReplaceEncoder(ch *config.Channel, others []string) bool {
 	c, store := r.room.Nodes, r.voters(ch)[r.site]
 	canFollow := slices.ContainsFunc(others, func(encoder string) bool { return c.CanCut(r.site, ch, encoder) })
-	hasHadItsSay := r.isWitness(store) || r.nodes[store] != nil && r.isDead(r.nodes[store])
+	hasHadItsSay := r.isObserver(store) || r.nodes[store] != nil && r.isDead(r.nodes[store])
 	return c.EncoderOf(r.site, ch) == r.failed && canFollow && hasHadItsSay
 }
 

@@ -57,7 +57,7 @@ func (w *Watch) observePace(room *load.Room, names []string, passed time.Duratio
 			late = lateShare(n.LastStalled, quickest)
 		}
 		n.pace.observe(time.Duration((late-toleratedShare)*float64(passed)), w.running)
-		room.Shun(name, n.pace.isShunned(w.running))
+		room.Shun(name, n.pace.isShunned(w.running) || n.Locked >= wellLocked)
 	}
 }
 
@@ -80,6 +80,11 @@ func (p *pace) isShunned(now time.Duration) bool {
 
 // Quick reports whether a store or encoder is neither slow nor shunned.
 func (w *Watch) Quick(name string) bool {
+	return w.keepsPace(name) && w.nodes[name].Locked < wellLocked
+}
+
+// keepsPace leaves the node's own load out of account.
+func (w *Watch) keepsPace(name string) bool {
 	n := w.nodes[name]
 	return n != nil && !n.Slow && !n.pace.isShunned(w.running)
 }

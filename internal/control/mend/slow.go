@@ -1,9 +1,10 @@
 package mend
 
-// This file has channels leave a store or encoder whose machine stalls. The other two sites hide such a node, until one of them fails.
+// This file has channels leave a store or encoder whose machine stalls, or a store that is overworked. The other two sites hide such a node, until one of them fails.
 // It still works, so its channels move with notice and one site at a time. See journal/slow-machines.md.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ import (
 const (
 	// worthLeaving is how long a channel must still have to run.
 	worthLeaving = 30 * time.Second
+	// worthMoving is the share of its slots that a move must spare a channel, which takes stalls of 8%. A move costs other stores links and time for good.
+	worthMoving = 0.55
 	// askAgainAfter spares the stores a question each second about a move that stays unsafe.
 	askAgainAfter = 4 * time.Second
 )
@@ -29,7 +32,7 @@ type attempt struct {
 	underWay bool
 }
 
-// DecideSlow returns the reassignments that take channels off slow nodes. The caller makes those that the channels' stores say are safe: see IsSafe.
+// DecideSlow returns the reassignments that take channels off slow or overworked nodes. The caller makes those that the channels' stores say are safe: see IsSafe.
 func (m *Mender) DecideSlow(room *load.Room) (due []draft.Reassignment) {
 	if m.attempts == nil {
 		m.attempts = map[move]attempt{}
@@ -40,38 +43,50 @@ func (m *Mender) DecideSlow(room *load.Room) (due []draft.Reassignment) {
 			m.slowPaces[site] = rate.NewLimiter(sitePace, siteBurst)
 		}
 		for _, name := range slices.Concat(storesOf(room.Nodes.Sites[site]), encodersOf(room.Nodes.Sites[site])) {
-			if m.nodes[name] != nil && m.nodes[name].pace.outpaced && m.isWitness(name) && m.Failure(name) == "" {
-				r := relief{Mender: m, room: room, site: site, failed: name, reason: m.nodes[name].Slowness(name), disk: map[string]int64{}}
-				due = append(due, r.leaveSlow()...)
+			r := relief{Mender: m, room: room, site: site, failed: name}
+			switch n := m.nodes[name]; {
+			case !m.isObserver(name) || m.Failure(name) != "":
+			case n.pace.outpaced:
+				due = append(due, r.leaveSlow(n.Slowness(name))...)
+			case n.isOverworked() && !m.mostAreOverworked(room.Nodes.Sites[site]):
+				due = append(due, r.leaveSlow(n.overwork(name))...)
 			}
 		}
 	}
 	return due
 }
 
-func (r *relief) leaveSlow() (due []draft.Reassignment) {
+func (r *relief) leaveSlow(reason string) (due []draft.Reassignment) {
 	now, isStore := r.room.Now(), r.room.Nodes.Store(r.failed) != nil
 	takers := r.takers(slices.DeleteFunc(r.otherNodes(isStore), func(name string) bool { return !r.isRefuge(name) }))
 	if len(takers) == 0 {
 		return nil
 	}
+	// A node is seldom left in one round, and each further taker would need links to all the other nodes of its channels.
+	giver := r.nodes[r.failed]
+	slices.SortStableFunc(takers, func(a, b string) int { return cmp.Compare(giver.gave[b], giver.gave[a]) })
+	r.disk = map[string]int64{}
+	excess, costs := r.excess(), r.segmentCosts(takers)
 	for _, name := range r.channels(isStore) {
 		ch, key := r.room.Active[name], move{name, r.site, isStore}
-		if r.slowPaces[r.site].TokensAt(now) < 1 {
+		if r.slowPaces[r.site].TokensAt(now) < 1 || excess <= 0 {
 			break
 		}
 		if ch == nil || r.refusals[key].why != nil || r.mustWait(key) || !r.mayLeave(ch, isStore) {
 			continue
 		}
-		next := draft.Reassignment{Channel: name, Site: r.site, From: now.Add(config.MinNotice), Reason: r.reason}
+		next := draft.Reassignment{Channel: name, Site: r.site, From: now.Add(config.MinNotice), Reason: reason}
+		need := load.StoreDemand(r.room.Nodes, ch, ch.Present(now))
 		var err error
 		if isStore {
-			next.Store, err = r.pickStore(takers, ch)
+			next.Store, err = r.pickStore(r.withTimeFor(takers, costs, need), ch)
 		} else {
 			next.Encoder, err = r.pickEncoder(takers, ch)
 		}
 		if err == nil {
 			r.slowPaces[r.site].AllowN(now, 1)
+			excess -= need.Segments
+			giver.gave[cmp.Or(next.Store, next.Encoder)]++
 			due, r.attempts[key] = append(due, next), attempt{r.running + moveTakes(ch), true}
 		}
 	}
@@ -83,8 +98,10 @@ func moveTakes(ch *config.Channel) time.Duration { return config.MinNotice + 2*c
 
 // isRefuge reports whether a node would be a lasting gain. A host's stores stall together, so one slow one speaks for them all.
 func (r *relief) isRefuge(name string) bool {
-	hostIsSlow := slices.ContainsFunc(r.room.Neighbours(name), func(s config.Store) bool { return !r.Quick(s.Name) })
-	return r.Trusted(name) && r.Quick(name) && !hostIsSlow && lateShare(r.nodes[r.failed].Stalled, r.nodes[name].yardstick()) > toleratedShare
+	hostIsSlow := slices.ContainsFunc(r.room.Neighbours(name), func(s config.Store) bool { return !r.keepsPace(s.Name) })
+	n := r.nodes[r.failed]
+	isGain := !n.pace.outpaced || lateShare(n.Stalled, r.nodes[name].yardstick()) > worthMoving
+	return r.Trusted(name) && r.keepsPace(name) && !hostIsSlow && isGain
 }
 
 // mustWait reports whether a move has just been tried, or one is under way at another site. A site's store and encoder may move together.

@@ -69,6 +69,7 @@ func TestWhoLeavesASlowMachine(t *testing.T) {
 		"neither other site has any":  {func(r *rig) { r.stall(0.5, "a0"); r.unfed[1], r.unfed[2] = true, true }, ""},
 		"no site has any":             {func(r *rig) { r.stall(0.5, "a0"); r.unfed = [3]bool{true, true, true} }, both},
 		"it loses a tenth":            {func(r *rig) { r.stall(0.1, "a0") }, both},
+		"it loses a sixteenth":        {func(r *rig) { r.stall(0.06, "a0") }, ""},
 		"it loses a thirtieth":        {func(r *rig) { r.stall(0.033, "a0") }, ""},
 		"it is slow for 6 s":          {func(r *rig) { r.stall(0.5, "a0"); r.run(6 * time.Second); r.stall(0, "a0") }, ""},
 		"the other loses a fifth":     {func(r *rig) { r.stall(0.5, "a0"); r.stall(0.2, "a1") }, ""},

@@ -16,8 +16,8 @@ const (
 	FailedAfter = load.FailedAfter
 	// sickAfter is FailedAfter, less the time that a sickness takes to show in a report. A node is ailing well before.
 	sickAfter, ailingAfter = FailedAfter - 2*load.ReportEvery, 2 * load.ReportEvery
-	// witnessFor is how long the stores around a silent node must have been in touch, and not have heard it.
-	witnessFor = FailedAfter / 2
+	// observeFor is how long the stores around a silent node must have been in touch, and not have heard it.
+	observeFor = FailedAfter / 2
 	// slowWrite is the longest write of a disk that does not crawl. A slot needs three in a row.
 	slowWrite = 500 * time.Millisecond
 
@@ -50,6 +50,8 @@ type node struct {
 	isSick   bool            // from when sickFor reaches sickAfter until it has halved
 	lapses   []time.Duration // its own restarts, absences and sicknesses, and not its whole site's
 	pace     pace
+	gave     map[string]int // how many channels each other node has been given of its, while it worked
+	effort   effort
 }
 
 func (n *node) inTouch() bool { return n.Heard && n.Silent < load.SilentAfter }
@@ -69,8 +71,9 @@ func (w *Watch) Observe(room *load.Room) {
 			siteSteady = max(siteSteady, room.Health(s.Name).Steady)
 		}
 		for _, name := range slices.Concat(storesOf(site), encodersOf(site)) {
-			w.nodes[name] = cmp.Or(known[name], &node{vouchedAt: w.running})
+			w.nodes[name] = cmp.Or(known[name], &node{vouchedAt: w.running, gave: map[string]int{}})
 			w.observe(w.nodes[name], room.Health(name), siteSteady, passed)
+			w.nodes[name].observeEffort(room.Peak(name, load.Moment(room.Now())).Segments, passed)
 			if w.Failure(name) == "" {
 				w.nodes[name].soundAt = w.running
 			}
@@ -141,13 +144,13 @@ func (n *node) observeDisk(passed time.Duration) {
 
 // isDead needs more than this member's own view, since it may be the one that is cut off.
 func (w *Watch) isDead(n *node) bool {
-	return n.Silent >= FailedAfter && w.running-n.vouchedAt >= witnessFor
+	return n.Silent >= FailedAfter && w.running-n.vouchedAt >= observeFor
 }
 
-// isWitness reports whether a store has been in touch for long enough to have heard its peers, and to decide with them.
-func (w *Watch) isWitness(store string) bool {
+// isObserver reports whether a store has been in touch for long enough to have heard its peers, and to decide with them.
+func (w *Watch) isObserver(store string) bool {
 	n := w.nodes[store]
-	return n != nil && w.running-n.awayAt >= witnessFor
+	return n != nil && w.running-n.awayAt >= observeFor
 }
 
 // Failure returns why a store or encoder should lose its channels, or "" if it should not.
@@ -183,7 +186,7 @@ func (w *Watch) Trusted(name string) bool {
 // sitesInTouch returns those of which this member hears a store.
 func (w *Watch) sitesInTouch(c *config.Cluster) (sites []outcome.Site) {
 	for site := range outcome.Site(outcome.Sites) {
-		if slices.ContainsFunc(storesOf(c.Sites[site]), w.isWitness) {
+		if slices.ContainsFunc(storesOf(c.Sites[site]), w.isObserver) {
 			sites = append(sites, site)
 		}
 	}

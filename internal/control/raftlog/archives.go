@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/raftlog/membership"
+	"lockstep/internal/media/timeline"
 )
 
 // archives is what a session has asked the witnesses about theirs.
@@ -37,7 +38,7 @@ func (s *session) askArchives() *membership.Archives {
 func (s *session) askArchive(witness string) {
 	at, err := s.AskArchive(s.ctx, witness)
 	for err != nil {
-		if s.running() != nil || !Pause(s.ctx, askEvery) {
+		if s.running() != nil || !timeline.Sleep(s.ctx, askEvery) {
 			return
 		}
 		at, err = s.AskArchive(s.ctx, witness)

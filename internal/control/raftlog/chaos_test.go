@@ -13,6 +13,7 @@ import (
 
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/logtest"
+	"lockstep/internal/media/timeline"
 )
 
 var seeds = flag.Int("seeds", 6, "how many schedules of faults TestRealMembersLoseNoConfirmedChange tries")
@@ -62,7 +63,7 @@ func TestRealMembersLoseNoConfirmedChange(t *testing.T) {
 
 // appendAt returns what a store confirmed. It repeats each change until then.
 func appendAt(ctx context.Context, c *logtest.Cluster, store string) (confirmed []string) {
-	for raftlog.Pause(ctx, 300*time.Millisecond) {
+	for timeline.Sleep(ctx, 300*time.Millisecond) {
 		n, word := c.Node(store), fmt.Sprint(store, len(confirmed))
 		if n == nil {
 			continue

@@ -24,10 +24,9 @@ const (
 	trailingEntries = 1 << 13
 )
 
-// consensus is one run of Raft on one folder. It ends with ctx.
+// consensus is one run of Raft on one folder. It ends with the context that startRaft was given.
 type consensus struct {
 	*raft.Raft
-	ctx     context.Context
 	id      membership.ID
 	floor   membership.Floor
 	stream  *stream
@@ -38,7 +37,7 @@ type consensus struct {
 
 // startRaft returns once Raft runs. Any failure, now or later, goes to stop.
 func (m *Member) startRaft(ctx context.Context, stop context.CancelCauseFunc, f *folder, floor membership.Floor) *consensus {
-	c := &consensus{ctx: ctx, id: f.ID, floor: floor, inbox: make(chan raft.RPC), now: m.Now}
+	c := &consensus{id: f.ID, floor: floor, inbox: make(chan raft.RPC), now: m.Now}
 	c.stream = &stream{ctx: ctx, id: f.ID, generation: f.Generation.ID, dial: m.Dial, accepted: make(chan net.Conn), closed: make(chan struct{})}
 	logger := hclog.FromStandardLogger(slog.NewLogLogger(m.Log.Handler(), slog.LevelDebug), &hclog.LoggerOptions{Level: hclog.Info})
 	network := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{

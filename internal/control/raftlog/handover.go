@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lockstep/internal/control/raftlog/membership"
+	"lockstep/internal/media/timeline"
 )
 
 // AwaitHandover reports whether the log has come to need no stores but the wanted ones before ctx ends.
@@ -15,7 +16,7 @@ func (m *Member) AwaitHandover(ctx context.Context, wanted []string) bool {
 		return true
 	}
 	for !membership.HandedOver(wanted, m.survey(ctx, wanted)) {
-		if !Pause(ctx, askEvery) {
+		if !timeline.Sleep(ctx, askEvery) {
 			return false
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/url"
 
+	"lockstep/internal/media/timeline"
+
 	"github.com/hashicorp/raft"
 )
 
@@ -94,9 +96,9 @@ func (m *Member) commit(ctx context.Context, c command, leaderHas func()) (recei
 		go func() {
 			defer cancel()
 			if m.send(attempt, encoded, leaderHas) == nil {
-				Pause(attempt, resendAfter)
+				timeline.Sleep(attempt, resendAfter)
 			}
-			Pause(attempt, retryAfter)
+			timeline.Sleep(attempt, retryAfter)
 		}()
 		select {
 		case outcome := <-applied:

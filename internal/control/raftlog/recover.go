@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/base/flight"
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/raftlog/membership"
+	"lockstep/internal/media/timeline"
 )
 
 // ErrHasQuorum refuses a recovery that is not needed, and could only lose changes.
@@ -84,7 +85,7 @@ func (m *Member) awaitOpen(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lastRestart)
 	defer cancel()
 	for m.Status().Closed {
-		if !Pause(ctx, retryAfter) {
+		if !timeline.Sleep(ctx, retryAfter) {
 			return fmt.Errorf("this store's control log may have the newest state, and cannot be opened: %s", m.Status().Trouble)
 		}
 	}

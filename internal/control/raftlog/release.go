@@ -12,8 +12,8 @@ const readsHeader = "Lockstep-Reads"
 
 // Reads returns the newest version that a request's sender reads.
 func Reads(r *http.Request) outcome.Version {
-	v, _ := strconv.ParseUint(r.Header.Get(readsHeader), 10, 8) // 1de96a6f does not say
-	return max(outcome.Version(v), outcome.Presented)
+	v, _ := strconv.ParseUint(r.Header.Get(readsHeader), 10, 8) // releases before outcome.OldestPeer do not say
+	return outcome.Version(v)
 }
 
 // stating is a transport that adds readsHeader.

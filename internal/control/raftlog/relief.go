@@ -12,6 +12,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"lockstep/internal/control/raftlog/membership"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/transport/mtls"
 )
 
@@ -109,7 +110,7 @@ func (s *session) standBack() {
 			s.yieldLead(c)
 		}
 		_ = s.folder.db.setValue(probeKey, nil) // an idle log would never show that the disk has recovered; Raft meets any failure too
-		Pause(s.ctx, probeEvery)
+		timeline.Sleep(s.ctx, probeEvery)
 	})
 }
 

@@ -3,7 +3,6 @@ package raftlog
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 // signal wakes everybody who waits for something to change. Take the channel before looking at that thing.
@@ -38,13 +37,4 @@ func (s *signal) until(ctx context.Context, met func() bool) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// Pause waits, and reports whether ctx still goes on.
-func Pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -61,7 +61,7 @@ func (m *Member) obsolete() error {
 			return fmt.Errorf("%s is in generation %d of the control log", other.Store, other.Generation.Number)
 		}
 	}
-	for node, claim := range m.witnesses.byName(time.Now().Add(-2 * Hold)) {
+	for node, claim := range m.witnesses.byName(time.Now().Add(-2 * LongPoll)) {
 		if own.Number > 0 && claim.Generation != own && !own.Supersedes(claim.Generation) {
 			return fmt.Errorf("%s has followed another control log (generation %d, %s); `recover` rebuilds from it", node, claim.Generation.Number, claim.Generation.ID)
 		}

@@ -40,8 +40,8 @@ const (
 	admissionWait = 2 * time.Second
 	// witnessWait is the longest that a confirmation waits for witnesses, while a member is absent.
 	witnessWait = 500 * time.Millisecond
-	// Hold is the longest that a member keeps a witness's or a follower's request before it says that nothing is new.
-	Hold = 2 * time.Second
+	// LongPoll is the longest that a member keeps a witness's or a follower's request before it says that nothing is new.
+	LongPoll = 2 * time.Second
 
 	// firstRestart is the pause before a member in trouble tries again. It doubles up to lastRestart.
 	firstRestart = 500 * time.Millisecond

@@ -9,6 +9,7 @@ import (
 
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/raftlog/membership"
+	"lockstep/internal/media/timeline"
 )
 
 var (
@@ -132,7 +133,7 @@ func (t *transport) appendUntilAnswered(id raft.ServerID, to raft.ServerAddress,
 			return errStalled
 		}
 		err := t.NetworkTransport.AppendEntries(id, to, r, answer)
-		if err == nil || heartbeat || !Pause(t.ctx, askEvery) || !t.leading(r.Term, id) {
+		if err == nil || heartbeat || !timeline.Sleep(t.ctx, askEvery) || !t.leading(r.Term, id) {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/raftlog/membership"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/transport/mtls"
 )
 
@@ -82,9 +83,9 @@ func (m *Member) ServeWitness(w http.ResponseWriter, r *http.Request, name strin
 		m.witnesses.note(name, claim.Kept)
 	}
 	forked := m.Relate(r.Context(), claim.Kept) == chain.Forked
-	ctx, cancel := context.WithTimeout(r.Context(), Hold)
+	ctx, cancel := context.WithTimeout(r.Context(), LongPoll)
 	defer cancel()
-	Pause(ctx, commitEvery) // under load, so that each write of the witness's covers many entries
+	timeline.Sleep(ctx, commitEvery) // under load, so that each write of the witness's covers many entries
 	m.replica.changed.until(ctx, func() bool { return forked || m.replica.position() != claim.Told })
 	mtls.Reply(w, Notice{m.replica.position(), forked})
 }
@@ -134,7 +135,7 @@ func (m *Member) awaitWitnesses(ctx context.Context) {
 	defer cancel()
 	count := len(m.Witnesses())
 	m.witnesses.changed.until(ctx, func() bool {
-		claims := m.witnesses.claims(time.Now().Add(-2 * Hold))
+		claims := m.witnesses.claims(time.Now().Add(-2 * LongPoll))
 		return 2*len(claims) <= count || membership.Witnessed(count, claims, self.Applied)
 	})
 }

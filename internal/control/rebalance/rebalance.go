@@ -31,8 +31,8 @@ const (
 	spacing = config.StoreChangeSpacing
 	// stayFor is how long a channel stays on a node before load may move it on.
 	stayFor = 10 * time.Minute
-	// holdFor is how long Hold leaves a channel alone.
-	holdFor = 2 * time.Minute
+	// leaveAloneFor is how long Hold leaves a channel alone.
+	leaveAloneFor = 2 * time.Minute
 )
 
 // Moves is what Decide finds to be due.
@@ -48,7 +48,7 @@ type Balancer struct {
 
 	leadsSince, roundAt, decidedAt time.Time
 	moved                          map[membership]time.Time // within stayFor
-	held                           map[string]time.Time     // by channel, within holdFor
+	leftAlone                      map[string]time.Time     // by channel, within leaveAloneFor
 	stuck                          map[string]string
 }
 
@@ -58,8 +58,8 @@ type membership struct {
 	pool    poolID
 }
 
-// Hold leaves a channel's stores and encoders alone for a while. It is for one whose stores have said that a move is unsafe.
-func (b *Balancer) Hold(channel string, now time.Time) { b.held[channel] = now }
+// LeaveAlone leaves a channel's stores and encoders alone for a while. It is for one whose stores have said that a move is unsafe.
+func (b *Balancer) LeaveAlone(channel string, now time.Time) { b.leftAlone[channel] = now }
 
 // Stuck returns why a drained, failed or overbooked node's channels cannot be moved, by node. The map is never changed.
 func (b *Balancer) Stuck() map[string]string { return b.stuck }
@@ -68,7 +68,7 @@ func (b *Balancer) Stuck() map[string]string { return b.stuck }
 func (b *Balancer) Decide(room *load.Room) Moves {
 	now := room.Now()
 	if now.Sub(b.decidedAt) > spacing { // another member has led meanwhile, and may have just moved an encoder
-		b.leadsSince, b.moved, b.held = now, map[membership]time.Time{}, map[string]time.Time{}
+		b.leadsSince, b.moved, b.leftAlone = now, map[membership]time.Time{}, map[string]time.Time{}
 	}
 	b.decidedAt = now
 	r := &round{Balancer: b, room: room, now: now, stores: map[string]*storesOf{}, stuck: map[string]string{}}
@@ -94,7 +94,7 @@ func (b *Balancer) Decide(room *load.Room) Moves {
 	if isDue {
 		b.roundAt, b.stuck = now, r.stuck
 		maps.DeleteFunc(b.moved, func(_ membership, at time.Time) bool { return now.Sub(at) > stayFor })
-		maps.DeleteFunc(b.held, func(_ string, at time.Time) bool { return now.Sub(at) > holdFor })
+		maps.DeleteFunc(b.leftAlone, func(_ string, at time.Time) bool { return now.Sub(at) > leaveAloneFor })
 	}
 	return r.moves
 }

@@ -154,7 +154,7 @@ func TestADrainThatWaitsSaysWhatFor(t *testing.T) {
 	for why, hinder := range map[string]func(*world){
 		"ch0 waits for b-encoder-0": func(w *world) { w.reports["b-encoder-0"] = nil },
 		"ch0 waits for c-store-0":   func(w *world) { w.reports["c-store-0"] = nil },
-		"another site to be fed":    func(w *world) { w.Hold("ch0", w.now) },
+		"another site to be fed":    func(w *world) { w.LeaveAlone("ch0", w.now) },
 	} {
 		w := newWorld(t, 2)
 		w.add(1, "small", 0, pin)

@@ -61,12 +61,12 @@ func (r *round) readiness(p *pool, c *candidate) readiness {
 
 // readinessAtSite demands that the other two sites are undisturbed, since they carry the channel alone for a slot or two.
 func (r *round) readinessAtSite(p *pool, ch *config.Channel) (result readiness, waitsFor string) {
-	_, isHeld := r.held[ch.Name]
+	_, isLeftAlone := r.leftAlone[ch.Name]
 	isStarting := ch.Start(ch.First).Sub(r.now).Abs() < spacing
 	switch {
 	case isStarting || ch.SlotFrom(r.now.Add(spacing)) >= ch.End:
 		return unable, ""
-	case isHeld:
+	case isLeftAlone:
 		return unable, "its three stores to vote, and another site to be fed"
 	case p.role == stores && ch.Assigned.IsHalfSpent(p.site):
 		return unable, "the stores that it has left to free its slots"

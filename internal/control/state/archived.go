@@ -72,7 +72,7 @@ func (s *State) LookupDeleted(name string) []follower.Item {
 	}
 	values := map[string]Revised[any]{ChannelKey(name): {ch, ch.Revision}}
 	s.addCatalog(values, true)
-	return encodeItems(values)
+	return s.encodeItems(values)
 }
 
 func twoOwners(key string, packagers []string) []string {

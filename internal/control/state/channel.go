@@ -104,10 +104,15 @@ func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 	if err != nil {
 		return nil, err
 	}
+	return ch.completing(*read, t), nil
+}
+
+// completing returns what was read from Keys and Ladders, with all that the rest of the record says.
+func (ch *Channel) completing(read config.Channel, t *config.Topology) *config.Channel {
 	read.Creation, read.Cues = config.Creation{Edition: ch.Created, Voters: ch.FirstVoters, Imported: ch.Imported, Settled: ch.Settled}, ch.Cues
 	read.Assigned, read.Ahead = t.Nodes().Resolve(ch.Assigned), ch.Ahead
 	read.BlackoutStarts, read.BlackoutsEdition, read.Aired = ch.BlackoutStarts, ch.BlackoutsEdition, ch.Aired
-	return read, nil
+	return &read
 }
 
 func (s *contents) putChannel(ch *Channel, at time.Time) {

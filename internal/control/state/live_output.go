@@ -6,9 +6,9 @@ import (
 	"lockstep/internal/plan/document"
 )
 
-// NamingLive returns the topology's document. Until the gate opens, /live/ is served beside any output, and the document then names it.
+// NamingLive returns the topology's document. In a plan that 1de96a6f left, /live/ is served beside any output, and the document then names it.
 func (t *Topology) NamingLive() document.Document {
-	if t.Gate().Writes(outcome.Corrected) {
+	if t.Version >= outcome.Corrected {
 		return t.Document
 	}
 	parsed, err := document.ParseTopology(t.Document)

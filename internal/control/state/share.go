@@ -22,9 +22,26 @@ type Share struct {
 	Items
 	revision  uint64
 	nodes     *config.Topology
-	parsed    map[string]*config.Channel // by key
+	parsed    map[string]parsed // by key
 	hosted    hosted
 	cancelled map[string][]uint64 // by the key of a deleted record
+}
+
+// parsed is a channel, and what it was read from.
+type parsed struct {
+	channel *config.Channel
+	record  *Channel
+	nodes   *config.Topology
+}
+
+// update reads a later record. Most changes, such as a move or a cue, leave the keys and ladders alone, and those are
+// nearly all of the work.
+func (p parsed) update(record *Channel, nodes *config.Topology) (*config.Channel, error) {
+	was := p.record
+	if p.nodes == nodes && was.Stage == record.Stage && record.Stage == Active && was.Keys == record.Keys && was.Ladders == record.Ladders {
+		return record.completing(*p.channel, nodes), nil
+	}
+	return record.Read(nodes)
 }
 
 // hosted is a topology's nodes with one host's settings.
@@ -100,7 +117,7 @@ func (s *Items) Catalog() *catalog.State {
 // names it, the share keeps what it last read of it, and all else is still applied.
 func (s *Share) Apply(changes follower.Changes) error {
 	if s.parsed == nil {
-		s.parsed, s.cancelled = map[string]*config.Channel{}, map[string][]uint64{}
+		s.parsed, s.cancelled = map[string]parsed{}, map[string][]uint64{}
 	}
 	if changes.Whole {
 		s.Channels, s.Revoked = nil, nil
@@ -120,23 +137,23 @@ func (s *Share) Apply(changes follower.Changes) error {
 		}
 		problems = append(problems, err)
 	}
-	maps.DeleteFunc(s.parsed, func(key string, _ *config.Channel) bool { return s.Channels[key] == nil })
+	maps.DeleteFunc(s.parsed, func(key string, _ parsed) bool { return s.Channels[key] == nil })
 	for key, record := range s.Channels {
 		if s.nodes == nil || !changed[key] && !changed[TopologyKey] {
 			continue
 		}
-		ch, err := record.Read(s.nodes)
+		ch, err := s.parsed[key].update(record, s.nodes)
 		if err != nil {
 			problems = append(problems, fmt.Errorf("channel %s: %w", record.Name, err))
 			continue
 		}
-		ch.Gate = s.Topology.Gate()
+		ch.Gate, ch.OtherEncoders = s.Topology.Gate(), nil
 		for _, group := range EncoderGroups(record.Tags) {
 			if group != ch.Group && !ch.Gate.Writes(outcome.Recorded) {
 				ch.OtherEncoders = append(ch.OtherEncoders, group)
 			}
 		}
-		s.parsed[key] = ch
+		s.parsed[key] = parsed{ch, record, s.nodes}
 	}
 	return errors.Join(problems...)
 }
@@ -148,7 +165,7 @@ func (s *Share) Cluster(host *config.Cluster) *config.Cluster { return s.Cluster
 // Parsed returns the share's channels, in the order of their names.
 func (s *Share) Parsed() (channels []*config.Channel) {
 	for _, key := range slices.Sorted(maps.Keys(s.parsed)) {
-		channels = append(channels, s.parsed[key])
+		channels = append(channels, s.parsed[key].channel)
 	}
 	return channels
 }

@@ -1,12 +1,10 @@
 package state
 
 import (
-	"encoding/json"
 	"maps"
 	"slices"
 
 	"lockstep/internal/control/follower"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/document"
 )
 
@@ -17,7 +15,7 @@ var _ follower.Source = (*State)(nil)
 // An encoder or the source has the active channels that it may have to feed. An encoder also has their deletions and receipts.
 func (s *State) Changes(node string, after uint64) follower.Changes {
 	changes, values := s.changed(node, after)
-	changes.Items = encodeItems(values)
+	changes.Items = s.encodeItems(values)
 	return changes
 }
 
@@ -105,7 +103,7 @@ func (s *State) Lookup(name string) []follower.Item {
 		s.addCatalog(values, true)
 	}
 	s.mu.RUnlock()
-	return encodeItems(values)
+	return s.encodeItems(values)
 }
 
 // Overview returns the items that an operator's command goes by: the topology, the revoked users, the active channels, and
@@ -129,17 +127,7 @@ func (s *State) Overview(after uint64, wants func(archived string) bool) []follo
 			values[ChannelKey(ch.Name)] = Revised[any]{Revision: ch.Revision}
 		}
 	}
-	return encodeItems(values)
-}
-
-func encodeItems(values map[string]Revised[any]) (items []follower.Item) {
-	for _, key := range slices.Sorted(maps.Keys(values)) {
-		v := values[key]
-		topology, _ := v.Value.(*Topology)
-		recorded := topology != nil && topology.Gate().Writes(outcome.Recorded)
-		items = append(items, follower.Item{Key: key, Revision: v.Revision, Value: json.RawMessage(document.Of(v.Value)), Recorded: recorded})
-	}
-	return items
+	return s.encodeItems(values)
 }
 
 func (s *contents) item(key string) Revised[any] {

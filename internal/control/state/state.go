@@ -25,6 +25,7 @@ import (
 type State struct {
 	mu sync.RWMutex
 	contents
+	encoded sync.Map // an active channel's name in lower case, to its encodedChannel
 }
 
 var _ raftlog.StateMachine = (*State)(nil)

@@ -81,7 +81,7 @@ func newWorld(t *testing.T, at time.Time, edit func(*config.Cluster)) *world {
 		edit(c)
 	}
 	w := &world{t: t, cluster: c, ch: c.Channels[0], start: at, inits: map[trackAt][]byte{}}
-	w.source = source.New(c, func(_ outcome.Site, _ string, frames []feed.Frame) {
+	w.source = source.New(c, source.Shard{}, func(_ outcome.Site, _ string, frames []feed.Frame) {
 		if w.encoder != nil {
 			w.encoder.Receive(frames, 0, w.instant())
 		} else {

@@ -31,7 +31,7 @@ type Label struct {
 	Lacks            uint32       // a bit for each track of which the input had no stream
 	// Anchor is the one that places its last picture, or is zero. Its Until is not kept.
 	Anchor anchor.Anchor
-	// Moved is how much later than it came it airs, in whole milliseconds, if its push was replaced before it had an anchor.
+	// Moved is how much later than it came it airs, in whole milliseconds, if that may take it across the edge of a blackout.
 	Moved time.Duration
 	// EndsPush says that its sender had gone after its last byte.
 	EndsPush bool

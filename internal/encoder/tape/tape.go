@@ -78,12 +78,12 @@ func (t *Tape) sizeOf(name string) (size int64) {
 // New returns a piece, which keeps the slice.
 func (t *Tape) New(data []byte) *Piece { return &Piece{tape: t, data: data, size: int64(len(data))} }
 
-// Waiting returns a channel's saved pieces that may yet be encoded, oldest first.
-func (t *Tape) Waiting(channel string, fingerprint uint64) (found []*Piece) {
+// Waiting returns a channel's saved pieces that may yet be encoded, oldest first. They may be of any booking that it has had.
+func (t *Tape) Waiting(channel string) (found []*Piece) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, p := range t.pieces {
-		if l := &p.label; l.Channel == channel && l.Fingerprint == fingerprint && !l.Left && !p.gone {
+		if l := &p.label; l.Channel == channel && !l.Left && !p.gone {
 			found = append(found, p)
 		}
 	}

@@ -67,7 +67,7 @@ func (r *rig) expect(want ...byte) {
 	r.t.Helper()
 	_, _ = r.work(), r.work()
 	var got []byte
-	for _, p := range r.Waiting("match-1", 7) {
+	for _, p := range r.Waiting("match-1") {
 		p.Bytes()
 		_ = r.work()
 		data, _ := p.Bytes()
@@ -89,7 +89,7 @@ func TestARestartFindsWhatWaitsAndStillNamesWhatWasLeft(t *testing.T) {
 	r.expect(1, 4, 5)
 	r.restart()
 	r.expect(1, 4, 5)
-	if got := r.State().Channels[0]; got.Files != 4 || got.Waiting != 3 || r.Waiting("match-1", 7)[0].Label() != labelOf(1) {
+	if got := r.State().Channels[0]; got.Files != 4 || got.Waiting != 3 || r.Waiting("match-1")[0].Label() != labelOf(1) {
 		t.Errorf("it states %+v", got)
 	}
 }
@@ -155,7 +155,7 @@ func TestADiskThatHangsTakesBoundedMemoryAndRaisesAnAlarm(t *testing.T) {
 			t.Fatalf("after piece %d the alarm is %q", n, alarm)
 		}
 	}
-	if kept := r.Waiting("match-1", 7); len(kept) != 8 || kept[0].Label() != labelOf(12) {
+	if kept := r.Waiting("match-1"); len(kept) != 8 || kept[0].Label() != labelOf(12) {
 		t.Errorf("%d pieces are in memory", len(kept))
 	}
 }

@@ -87,7 +87,7 @@ func (f *feed) observe(u mpegts.Unit) {
 		f.partTimeBases(u)
 		f.leaveTimeBase()
 		f.cutRuns()
-		for range len(f.kept.events) {
+		for len(f.kept.events) > 0 && len(f.join.held) == 0 { // runs that are held may yet go on with them
 			f.handle(f.kept.pop(), false)
 		}
 		f.anchors, f.stalls = nil, nil

@@ -100,12 +100,11 @@ func (f *feed) accompany(picture mpegts.Unit) {
 // padsFrom reports whether a run that starts with slot n is among the first of a time base, or of a sender. Those fill the segment in
 // which it begins, with their first picture and with silence.
 func (f *feed) padsFrom(n timeline.Slot, a anchor.Anchor) bool {
-	s := f.recorder.stretch
-	if !f.conceals() || s.spilled && f.replay == nil { // a replay then has the pictures that belong there
+	if s := f.recorder.stretch; !f.conceals() || f.replay == nil && (s.spilled || n < s.liveFrom) { // a replay then has the pictures that belong there
 		return false
 	}
 	// An anchor may go by the first decode time, which may be in the segment before the first picture's.
-	return n <= max(a.From, f.join.returnedIn, s.beganIn)+f.cfg.Slots(1)
+	return n <= max(a.From, f.join.returnedIn)+f.cfg.Slots(1)
 }
 
 // firstSlotOf returns the first that runs are to make from a keyframe in slot n.
@@ -113,7 +112,7 @@ func (f *feed) firstSlotOf(n timeline.Slot, a anchor.Anchor) timeline.Slot {
 	if start := max(f.cfg.SegmentStart(n), f.madeTo); f.padsFrom(start, a) && !f.isCovered {
 		n = min(n, start)
 	}
-	return max(n, a.From, f.cfg.First, f.recorder.stretch.beganIn)
+	return max(n, a.From, f.cfg.First)
 }
 
 func (r *Run) padStart() {

@@ -18,9 +18,17 @@ func (f *feed) takeAnchors() (changed bool) {
 	if len(given) > 0 {
 		newest := given[len(given)-1]
 		f.log.Info("the feed has an anchor", "from_slot", newest.From, "offset", newest.Offset)
-		if s := f.recorder.stretch; s != nil && s.replaced != nil {
+		if len(f.join.Replaced) > 0 {
 			f.placeReplaced(given[0])
+			f.join.Replaced = nil
 		}
+		if f.conceals() {
+			f.readReplaced()
+		}
+	}
+	if rec := f.recorder; rec.stretch != nil {
+		rec.setAnchors(rec.stretch, given)
+		rec.joinIfRecalled()
 	}
 	// Corrections of drift do not apply to a picture from before them, so a feed that has stopped keeps its time.
 	if len(given) == 0 || f.kept.waits || f.now.Mono-f.clock.at < keepFor {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/span"
+	"lockstep/internal/encoder/tape"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
@@ -99,7 +100,7 @@ type feed struct {
 func newFeed(c *common, which anchor.Input, log *slog.Logger) *feed {
 	f := &feed{common: c, which: which, log: log.With("input", which), until: config.Forever, encodingAt: c.now.Mono, saidAt: map[string]time.Duration{}}
 	f.heardOf, f.played, f.failures = map[*mpegts.Stream]*sound{}, map[*mpegts.Stream]bool{}, map[lane]string{}
-	f.recorder, f.concealed = &recorder{feed: f}, newConcealment()
+	f.recorder, f.concealed = &recorder{feed: f, open: tape.Label{First: tape.None}}, newConcealment()
 	f.seams.sounds, f.misfits = map[*mpegts.Stream]*seam{}, map[int]string{}
 	f.demuxer = mpegts.Demuxer{
 		Provisional: true, OnProgramme: f.programme, OnUnit: f.arrive,

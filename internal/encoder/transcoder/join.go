@@ -32,8 +32,10 @@ func (r *Run) isHeld() bool { return slices.Contains(r.feed.join.held, r) }
 
 // anchorIn returns the one that the run's copy of slot n names.
 func (r *Run) anchorIn(n timeline.Slot) anchor.Anchor {
-	if n < r.input.joinedIn {
-		return r.input.anchorBefore
+	for _, a := range r.input.anchorsBefore {
+		if n < a.Until {
+			return a
+		}
 	}
 	return r.anchor
 }
@@ -48,15 +50,22 @@ func (f *feed) allRuns() []*Run {
 
 // stateJoin tells the voters.
 func (f *feed) stateJoin(free time.Duration, next timeline.PTS) {
-	if f.join.Join = (anchor.Join{Free: free, Next: next & (timeline.PTSWrap - 1)}); f.isObserved() {
+	f.join.After = f.recorder.placedBy
+	if f.join.Free, f.join.Next = free, next&(timeline.PTSWrap-1); f.isObserved() {
 		f.follower.SetJoin(f.which, f.join.Join)
 	}
 }
 
 // endPush is called when the sender has gone.
 func (f *feed) endPush() {
+	if len(f.unread) > 0 {
+		f.unread[len(f.unread)-1].endsPush = true
+	}
 	for _, st := range slices.Clone(f.stalls) {
 		f.resume(st.stream)
+	}
+	for _, s := range f.seams.sounds {
+		s.ledAt = 0 // no jump of the next push's pictures goes with it
 	}
 	f.holdEnd()
 	f.breakOff()
@@ -84,10 +93,11 @@ func (f *feed) holdEnd() {
 	}
 	f.runs = slices.DeleteFunc(f.runs, (*Run).isHeld)
 	f.padRuns(0, j.last)
-	f.stateJoin(max(free, f.cfg.Segment.Times(min(j.from, j.last+1))), j.Next)
-	// A run can name only two anchors.
-	namesTwo := func(r *Run) bool { return r.firstUnmade() < r.input.joinedIn && r.input.joinedIn < j.from }
-	if j.from > j.last || slices.ContainsFunc(j.held, namesTwo) {
+	if f.replay == nil { // a replay's runs go on with any push before their first slot, or they would fill that under an earlier anchor
+		free = max(free, f.cfg.Segment.Times(min(j.from, j.last+1)))
+	}
+	f.stateJoin(free, j.Next)
+	if j.from > j.last {
 		f.padHeld()
 	}
 }
@@ -118,7 +128,7 @@ func (f *feed) tendHeld() {
 			c.owe(f.current())
 		}
 	}
-	awaitsAnchor := !f.clock.timed && f.video != nil && f.heard(f.video) && f.kept.age(f.now.Mono) < keepFor/2
+	awaitsAnchor := !f.clock.timed && len(f.kept.events) > 0 && f.kept.age(f.now.Mono) < keepFor/2
 	if len(f.join.held) > 0 && !awaitsAnchor && (!f.clock.timed || f.current() > f.join.last) {
 		f.padHeld()
 	}
@@ -128,6 +138,7 @@ func (f *feed) tendHeld() {
 func (f *feed) partTimeBases(first mpegts.Unit) {
 	c := &f.clock
 	step := mpegts.Between(c.lastDTS, first.DTS)
+	f.join.Replaced = nil
 	c.slipped = 0 < step && step <= leap && (f.conceals() || !f.isCovered && f.isEncoding())
 	if f.holdEnd(); c.slipped || f.cfg.CopiesPictures() {
 		f.padHeld() // the new pictures start with no keyframe, or with one that must start a slot
@@ -152,13 +163,30 @@ func (f *feed) joinRecalled() {
 			next = p.label.Shown
 		case len(p.stretch.anchors) == 0:
 		case p.closedAt == 0 && f.join.Free == 0:
-			last, _ := p.timeOf(f.cfg, p.label.Last)
-			f.stateJoin(f.cfg.Segment.Times(f.cfg.SegmentStart(f.cfg.Segment.Into(last+rounding))+f.cfg.Slots(1)), next)
+			f.joinAfter(p, next)
 			return
 		default:
 			return
 		}
 	}
+}
+
+// joinAfter states that the segment of a piece's last picture is taken. The join outlasts the piece, which goes once that has aired.
+func (f *feed) joinAfter(p *piece, next timeline.PTS) {
+	last, _ := p.timeOf(f.cfg, p.label.Last)
+	f.stateJoin(f.cfg.Segment.Times(f.cfg.SegmentStart(f.cfg.Segment.Into(last+rounding))+f.cfg.Slots(1)), next)
+}
+
+// leaveOverlap keeps in files what a stretch's first anchor puts where the one before has been. Those slots count as made, so nothing else would.
+func (rec *recorder) leaveOverlap(s *stretch, a anchor.Anchor) {
+	leave := func(l *tape.Label) {
+		overlaps := l.Stretch == s.id && l.First != tape.None && rec.feed.place(l.Shown, a)+rounding < rec.feed.join.Free
+		l.Left = l.Left || overlaps
+	}
+	for _, p := range rec.pieces {
+		leave(&p.label)
+	}
+	leave(&rec.open)
 }
 
 // bridgeSlip starts the first runs of a time base from the past, if its pictures go on from those of the last.
@@ -183,7 +211,7 @@ func (f *feed) rejoin(key mpegts.Unit) {
 	}
 	a, placed := f.anchorOf(j.last)
 	at := f.place(key.PTS, a) + rounding
-	if placed && f.hasTurn(j.last) && j.Free <= at && f.cfg.Segment.Into(at) <= j.last {
+	if placed && f.hasTurn(j.from) && j.Free <= at && f.cfg.Segment.Into(at) <= j.last {
 		f.choosePictures()
 		f.chooseSounds()
 		held := j.held
@@ -202,9 +230,9 @@ func (f *feed) rejoin(key mpegts.Unit) {
 // goOn has a held run read on from a keyframe, as an anchor places that. It returns the run that then has the segment.
 func (r *Run) goOn(key mpegts.Unit, a anchor.Anchor) *Run {
 	f, in, source := r.feed, r.input, r.feed.sourceOf(r.lane)
-	if n := max(f.join.from, a.From); in.joinedIn != n {
-		in.joinedIn, in.anchorBefore = n, r.anchor
-	}
+	in.joinedIn = max(f.join.from, a.From)
+	r.anchor.Until = in.joinedIn
+	in.anchorsBefore = append(in.anchorsBefore, r.anchor)
 	moved := r.anchor.Offset - a.Offset
 	if r.anchor, r.key = a, (r.key+moved)&(timeline.PTSWrap-1); r.firstWritten != nil {
 		*r.firstWritten += moved

@@ -9,7 +9,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
-	"lockstep/test/openbug"
 )
 
 func (r *reconnects) setStoresAway(are bool) { r.down = [outcome.Sites]bool{are, are, are} }
@@ -105,7 +104,7 @@ func TestAPushThatWaitsBetweenTwoOthersIsAiredAfterALongAbsence(t *testing.T) {
 	}
 	r.setStoresAway(false)
 	r.send(8 * perSlot)
-	r.expectAllBut(openbug.Expect(t, "push-replaced-before-its-anchor", "are not aired"), 5*perSlot, 7*perSlot)
+	r.expectAllWithSound()
 }
 
 func TestAJoinedSlotIsMadeWholeFromDisk(t *testing.T) {
@@ -166,19 +165,34 @@ func TestARestartOfAllEncodersAroundAReconnectCostsNoPicture(t *testing.T) {
 	}
 }
 
+// A gateway is part of an encoder, so no process sees such a push end.
 func TestAPushThatEndsWhileAllEncodersRestartKeepsItsLastSegment(t *testing.T) {
 	t.Parallel()
-	r := newReconnects(t, false)
-	r.decideByCopies()
-	r.send(5*perSlot + 15)
-	for i := range r.at {
-		r.stop(i)
+	const never = -1
+	for _, copies := range []bool{false, true} {
+		for _, left := range []int{2, 48} {
+			for _, absent := range []int{3, 2 * perSlot, never} {
+				t.Run(fmt.Sprintf("copied: %v, at frame %d, away for %d", copies, left, absent), func(t *testing.T) {
+					r := newReconnects(t, copies)
+					r.decideByCopies()
+					r.send(5*perSlot + left)
+					for i := range r.at {
+						r.stop(i)
+					}
+					if absent == never {
+						r.senders = nil
+						r.run(0, r.frame+8*perSlot)
+						r.sent = r.sent[2*perSlot:]
+						r.expectFromFirst(len(r.sent))
+						return
+					}
+					r.comeBack(absent, true)
+					r.send(8 * perSlot)
+					r.expectAllWithSound()
+				})
+			}
+		}
 	}
-	r.senders = nil
-	r.run(0, r.frame+2*perSlot)
-	r.a.ahead, r.senders = 1000-r.frame%100, []*sender{r.a}
-	r.send(8 * perSlot)
-	r.expectAllBut(openbug.Expect(t, "push-cut-by-a-restart-loses-its-end", "are not aired"), 5*perSlot, 5*perSlot+15)
 }
 
 // Each long absence is far longer than the quick reconnect before it has put the channel ahead.

@@ -41,6 +41,11 @@ func (r *reconnects) leave(frames int, startsAnew bool) {
 	for i, p := range r.at {
 		p.End(p.Addresses()[0], r.now(i))
 	}
+	r.comeBack(frames, startsAnew)
+}
+
+// comeBack is leave, where nothing tells the encoders that the push has ended.
+func (r *reconnects) comeBack(frames int, startsAnew bool) {
 	r.senders = nil
 	r.run(0, r.frame+frames)
 	r.senders = []*sender{r.a}

@@ -25,6 +25,8 @@ type event struct {
 	at   time.Duration // when it came
 	unit mpegts.Unit
 	lost bool
+
+	stretch *stretch // in which it came, if it is in the delay line
 }
 
 func (e event) size() int { return eventBytes + len(e.unit.Data) }
@@ -38,7 +40,7 @@ type kept struct {
 
 // admit takes each event as it comes.
 func (f *feed) admit(e event) {
-	e.at = f.now.Mono
+	e.at, e.stretch = f.now.Mono, f.recorder.stretch
 	if f.replay != nil || len(f.kept.events) == 0 && (f.isEncoding() || f.isWanted()) {
 		f.handle(e, true)
 		return

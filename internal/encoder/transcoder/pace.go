@@ -108,6 +108,14 @@ func (p *pace) frame(rate timeline.Ratio) time.Duration {
 	return max(shortest, cmp.Or(p.stated, track))
 }
 
+// longestPause returns the longest step that is taken for the sender's own pace. Holes cannot lengthen the shortest of several steps.
+func (p *pace) longestPause() time.Duration {
+	if len(p.steps) < 2 {
+		return picturesPause
+	}
+	return max(picturesPause, slices.Min(p.steps)*3/2)
+}
+
 func frameOf(rate timeline.Ratio) time.Duration {
 	return time.Second * time.Duration(rate.Den) / time.Duration(max(rate.Num, 1))
 }

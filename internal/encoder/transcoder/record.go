@@ -27,6 +27,8 @@ type recorder struct {
 	feed    *feed // nil once the plan no longer names it
 	pieces  []*piece
 	stretch *stretch // the present one
+	// placedBy is the newest series that any push has had.
+	placedBy uint64
 
 	open     tape.Label
 	data     []byte
@@ -50,45 +52,13 @@ type stretch struct {
 	anchors []anchor.Anchor
 	// recalled are those that an earlier process had, if the feed conceals. They count once the stretch is over, since no store will then give it any.
 	recalled []anchor.Anchor
-	// replaced has the pushes that wait with it for an anchor, and itself. If there were any, it began in beganIn. See replaced.go.
-	replaced []extent
-	beganIn  timeline.Slot
-	isJoined bool          // its join has been extended to whatever came before
-	moved    time.Duration // how much later than it came it airs, if it was replaced
+	moved    time.Duration // how much later than it came it airs, if it goes by recalled anchors
 	// spilled says that the feed has let go of some of it for want of an anchor, and unheard that it never read those bytes' cues.
 	spilled, unheard bool
-	isLeft           bool       // by its sender, so its last slot is padded whenever that is made
-	owed             trackSlots // that a replay is to try
-	stuck            slots      // of those, the ones on which an ffmpeg has hung
-}
-
-// recall takes on the pieces that an earlier process has left of an input.
-func (rec *recorder) recall(found []*tape.Piece, input anchor.Input) {
-	for _, saved := range found {
-		label := saved.Label()
-		if label.Input != input {
-			continue
-		}
-		if rec.stretch == nil || rec.stretch.id != label.Stretch {
-			rec.beginStretch(&stretch{id: label.Stretch, input: input, spilled: true, unheard: true})
-		}
-		if rec.feed.conceals() {
-			rec.stretch.recallAnchor(label.Anchor)
-			rec.stretch.moved = cmp.Or(rec.stretch.moved, label.Moved)
-		}
-		rec.pieces = append(rec.pieces, &piece{Piece: saved, label: label, stretch: rec.stretch})
-	}
-}
-
-func (s *stretch) recallAnchor(a anchor.Anchor) {
-	last := len(s.recalled) - 1
-	if a.Series == 0 || last >= 0 && a.From <= s.recalled[last].From {
-		return
-	}
-	if a.Until = config.Forever; last >= 0 {
-		s.recalled[last].Until = a.From
-	}
-	s.recalled = append(s.recalled, a)
+	liveFrom         timeline.Slot // the first that is left to live runs, if it was spilled
+	isLeft           bool          // by its sender, so its last slot is padded whenever that is made
+	owed             trackSlots    // that a replay is to try
+	stuck            slots         // of those, the ones on which an ffmpeg has hung
 }
 
 func (rec *recorder) beginStretch(next *stretch) {
@@ -105,8 +75,8 @@ func (rec *recorder) noteEnd() {
 	if rec.closePiece(); rec.stretch != nil {
 		rec.stretch.isLeft = true
 	}
-	if len(rec.pieces) > 0 {
-		rec.pieces[len(rec.pieces)-1].label.EndsPush = true
+	if last := len(rec.pieces) - 1; last >= 0 && rec.pieces[last].label.Number+1 == rec.open.Number {
+		rec.pieces[last].label.EndsPush = true
 	}
 }
 
@@ -146,7 +116,8 @@ func (rec *recorder) scoutAhead(p []byte) {
 // notePicture takes each timed picture as it comes, and whether the follower has begun a time base with it.
 func (rec *recorder) notePicture(u mpegts.Unit, begins bool) {
 	f, isFirst := rec.feed, rec.newest.at == 0
-	jumps := rec.newest.jumpsTo(u.DTS, f.now.Mono, f.conceals()) && rec.scout != nil || begins
+	startsAnew := rec.stretch.isLeft && f.conceals() && mpegts.Between(rec.newest.last, u.DTS) <= 0
+	jumps := (rec.newest.jumpsTo(u.DTS, f.now.Mono, f.conceals()) || startsAnew) && rec.scout != nil || begins
 	if isFirst {
 		jumps = !rec.goesOnAt(u.DTS)
 	}
@@ -162,16 +133,6 @@ func (rec *recorder) notePicture(u mpegts.Unit, begins bool) {
 	if u.Key && rec.open.Key == tape.None {
 		rec.open.Key = u.DTS
 	}
-}
-
-// goesOnAt reports whether this process's first picture is where the time since the last that an earlier one kept would have brought it.
-func (rec *recorder) goesOnAt(dts timeline.PTS) bool {
-	for _, p := range slices.Backward(rec.pieces) {
-		if p.stretch == rec.stretch && p.label.Last != tape.None {
-			return (mpegts.Between(p.label.Last, dts) - rec.feed.now.Wall.Sub(p.label.Ended)).Abs() <= leap
-		}
-	}
-	return true
 }
 
 func (rec *recorder) openPiece() {
@@ -224,9 +185,13 @@ func (p *piece) place(cfg *config.Channel) {
 		from, _ := p.timeOf(cfg, p.label.First)
 		to, by := p.timeOf(cfg, p.label.Last)
 		p.cover(cfg, from, to)
-		if p.stretch.next != nil { // a push that was replaced fills its last segment
-			p.label.To, p.label.Moved = cfg.Slots(cfg.SegmentFrom(p.label.To)), p.stretch.moved
+		if cfg.Feed.Conceal { // the segment in which a push begins is made whole by it
+			p.label.From = cfg.SegmentStart(p.label.From)
 		}
+		if p.stretch.next != nil { // a push that was replaced fills its last segment
+			p.label.To = cfg.Slots(cfg.SegmentFrom(p.label.To))
+		}
+		p.label.Moved = cmp.Or(p.stretch.moved, movedOver(cfg, p.stretch.anchors)).Round(time.Millisecond)
 		p.label.Anchor = anchor.Anchor{From: by.From, Offset: by.Offset & (timeline.PTSWrap - 1), Series: by.Series}
 	}
 }
@@ -264,34 +229,34 @@ func (rec *recorder) takeOverFrom(next timeline.PTS) {
 	}
 }
 
-// followFeed ends the open piece when that is due, and gives the present stretch the feed's anchors. It reports whether they are new.
-func (rec *recorder) followFeed() (changed bool) {
-	f, s := rec.feed, rec.stretch
+// followFeed ends the open piece when that is due, and tells the voters what the tape has that awaits an anchor.
+func (rec *recorder) followFeed() {
+	f := rec.feed
 	if f.now.Mono-rec.openedAt >= pieceLasts {
 		rec.closePiece()
 	}
-	if s == nil || !f.clock.begun || rec.newest.at == 0 {
-		return false
+	if rec.newest.at == 0 && f.reading && f.conceals() && f.isObserved() {
+		rec.endRecalled()
 	}
-	if s.spilled && len(f.anchors) == 0 && f.isObserved() {
-		if i := slices.IndexFunc(rec.pieces, func(p *piece) bool { return p.stretch == s && p.label.First != tape.None }); i >= 0 {
-			f.follower.Extend(f.which, rec.pieces[i].label.First)
-		}
+	s := rec.stretch
+	if s == nil || !f.clock.begun || rec.newest.at == 0 || len(f.anchors) > 0 || !f.isObserved() {
+		return
 	}
-	if f.conceals() && len(f.anchors) == 0 && f.isObserved() && !s.isJoined && len(s.recalled) == 0 {
+	if i := slices.IndexFunc(rec.pieces, func(p *piece) bool { return p.stretch == s && p.label.First != tape.None }); s.spilled && i >= 0 {
+		f.follower.Extend(f.which, rec.pieces[i].label.First)
+	}
+	if f.conceals() && len(s.recalled) == 0 {
 		f.joinRecalled()
-		f.makeRoomForReplaced()
-		s.isJoined = true
+		f.stateReplaced()
 	}
-	if slices.Equal(s.anchors, f.anchors) {
-		return false
-	}
-	rec.setAnchors(s, f.anchors)
-	return true
 }
 
 func (rec *recorder) setAnchors(s *stretch, anchors []anchor.Anchor) {
-	s.anchors = anchors
+	if len(s.anchors) == 0 && len(anchors) > 0 && rec.feed.conceals() {
+		rec.leaveOverlap(s, anchors[0])
+		rec.placedBy = max(rec.placedBy, anchors[0].Series)
+	}
+	s.anchors, s.moved, rec.feed.unaired.reviewAt = anchors, 0, 0 // the voters' anchors leave out all that they must
 	for _, p := range rec.pieces {
 		if p.stretch == s {
 			p.place(rec.feed.cfg)

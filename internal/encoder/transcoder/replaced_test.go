@@ -3,13 +3,17 @@ package transcoder_test
 import (
 	"bytes"
 	"encoding/binary"
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 	"lockstep/test/openbug"
 )
 
@@ -120,69 +124,288 @@ func TestAPushThatWaitedForAnAnchorAirsNothingOfABlackoutOutsideIt(t *testing.T)
 	}
 }
 
-// Room for the first push moves the second 3 s later, but the channel's time follows only once the stores are back.
-func TestTheNewestPushAirsNothingOfABlackoutAfterIt(t *testing.T) {
-	t.Parallel()
-	blackout := config.Blackout{From: first + 4, To: first + 14}
-	r := reconnectsIn(t, func(cfg *config.Channel) { cfg.Parts, cfg.Blackouts = 2, []config.Blackout{blackout} })
-	r.send(215)
-	r.setStoresAway(true)
-	r.leave(10, true)
-	r.send(300)
-	r.leave(40, true)
-	hidden := map[int]bool{}
-	for frame := range 16 * perSlot {
-		r.setStoresAway(frame < 2*perSlot)
-		hidden[r.frame+r.a.ahead] = blackout.Covers(r.cfg.Segment.Into(r.at[0].voter.Answer(r.scene(0)).Now))
-		r.send(1)
-	}
-	leaked := map[int]bool{}
-	for n, chunks := range r.at[0].copies[0] {
-		samples, _ := cmaf.Samples(bytes.Join(chunks[1:], nil), cmaf.Init{TrackID: 1})
-		for _, s := range samples {
-			if picture := int(binary.BigEndian.Uint32(s.Data)) % (1 << 28); hidden[picture] && !blackout.Covers(n) {
-				leaked[picture] = true
-			}
-		}
-	}
-	leak := openbug.Expect(t, "moved-push-outlasts-a-blackout", "air after it")
-	switch {
-	case len(leaked) > 3*perSlot/2:
-		t.Errorf("%d pictures leak, which is more than the push was moved by", len(leaked))
-	case len(leaked) > 0:
-		leak.Errorf("%d pictures that came during the blackout air after it", len(leaked))
-	}
-}
-
 func TestEveryPushThatIsReplacedBeforeItHasAnAnchorIsAired(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		edit       func(*config.Channel)
-		before     int
-		pushes     []push
-		from, upTo int // of the pictures that were sent after those before, the ones that the bug may cost
+		edit   func(*config.Channel)
+		before int
+		pushes []push
 	}{
-		"within the held segment": {func(*config.Channel) {}, 255, []push{{3, 10}, {3, 30}}, 0, 10},
-		"with a backup":           {func(cfg *config.Channel) { withBackup(cfg.Feed) }, 260, []push{{60, 130}, {70, 40}}, 0, 130},
-		"with too little room":    {inTwoParts, 204, []push{{42, 101}, {22, 13}, {68, 9}}, 0, 101},
-		"with room that is dear":  {inTwoParts, 215, []push{{17, 35}, {63, 97}}, 132, 600},
-		"across a blackout's end": {
-			func(cfg *config.Channel) { cfg.Blackouts = []config.Blackout{{From: first + 5, To: first + 8}} }, 215, []push{{10, 300}, {40, 100}}, 150, 200,
-		},
+		"within the held segment":    {func(*config.Channel) {}, 255, []push{{3, 10}, {3, 30}}},
+		"with a backup":              {func(cfg *config.Channel) { withBackup(cfg.Feed) }, 260, []push{{60, 130}, {70, 40}}},
+		"with too little room":       {inTwoParts, 204, []push{{42, 101}, {22, 13}, {68, 9}}},
+		"three in one segment":       {func(*config.Channel) {}, 266, []push{{3, 6}, {32, 30}, {3, 77}, {0, 13}}},
+		"one after the held segment": {inTwoParts, 280, []push{{2, 14}, {7, 6}, {32, 56}}},
+		"with room that is dear":     {inTwoParts, 215, []push{{17, 35}, {63, 97}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := reconnectsIn(t, c.edit)
 			r.send(c.before)
 			r.pushWhileStoresAreAway(0, c.pushes...)
-			r.expectAllBut(openbug.Expect(t, "push-replaced-before-its-anchor", "are not aired"), c.before+c.from, c.before+c.upTo)
+			r.expectAll(0, 1, 2)
 		})
+	}
+}
+
+// With B-frames, a push's last pictures can be shown in a slot that none of its decode times reaches.
+func TestAPushThatWaitedKeepsThePicturesThatItShowsInTheNextOnesSlot(t *testing.T) {
+	t.Parallel()
+	r := reconnectsIn(t, func(*config.Channel) {})
+	r.a.decodedAhead = 3
+	r.send(210)
+	r.pushWhileStoresAreAway(0, push{60, 28}, push{20, 40})
+	r.expectAll(0, 1, 2)
+}
+
+// The first push's anchor would put the second at about the same place, as it does a feed that has only become late.
+func TestAReconnectAfterABriefPushIsNotLeftOutForABlackoutThatIsOver(t *testing.T) {
+	t.Parallel()
+	r := reconnectsIn(t, func(cfg *config.Channel) {
+		cfg.Parts, cfg.Blackouts = 2, []config.Blackout{{From: first + 2, To: first + 6}}
+	})
+	r.send(268)
+	r.leave(48, true)
+	r.send(14)
+	r.leave(6, true)
+	r.send(9 * perSlot)
+	r.expectAll(0, 1, 2)
+}
+
+// A copied push is moved to a segment's start. If it was brief, the next comes at about that time, and its timestamps begin alike.
+func TestAPushDoesNotTakeTheAnchorOfOneThatWasPlacedAfterItsSenderLeft(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		storesAway    bool // or else all encoders restart
+		lasts, absent int
+	}{{true, 12, 30}, {false, 12, 72}, {false, 12, 84}, {false, 12, 120}, {false, 16, 66}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			r := newReconnects(t, true)
+			r.decideByCopies()
+			r.send(280)
+			r.setStoresAway(c.storesAway)
+			for _, p := range []push{{53, 6}, {5, c.lasts}} {
+				r.leave(p.after, true)
+				r.send(p.lasts)
+			}
+			if c.storesAway {
+				r.leave(25, true)
+				r.setStoresAway(false)
+			} else {
+				r.restartEncoders()
+			}
+			r.leave(c.absent, true)
+			r.send(8 * perSlot)
+			r.expectAll(0, 1, 2)
+			r.expectInOrder(t)
+		})
+	}
+}
+
+// The third site lists the first push in the next one's join, since its store was away when the other two placed that.
+func TestAPushIsNotAiredAgainByASiteThatMissedItsAnchor(t *testing.T) {
+	t.Parallel()
+	for _, copies := range []bool{false, true} {
+		for _, absent := range []int{20, 50, 90} {
+			t.Run(fmt.Sprintf("copied: %v, absent for %d", copies, absent), func(t *testing.T) {
+				r := newReconnects(t, copies)
+				r.decideByCopies()
+				r.send(225)
+				r.leave(90, true)
+				r.down[2] = true
+				r.send(14)
+				r.leave(absent, true)
+				r.down[2] = false
+				r.send(8 * perSlot)
+				r.expectInOrder(t)
+				r.expectAll(0, 1)
+			})
+		}
+	}
+}
+
+// The first site misses the anchors of two pushes, and the others forget that they had any.
+func TestABriefPushAirsOnceHoweverEncodersRestart(t *testing.T) {
+	t.Parallel()
+	r := newReconnects(t, false)
+	r.decideByCopies()
+	r.send(212)
+	for _, c := range []struct {
+		before, after, lasts int // the absence on each side of a restart, and the push
+		restarts             []int
+	}{{55, 82, 12, []int{0, 1, 2}}, {0, 31, 14, []int{0}}, {0, 53, 0, []int{0}}, {0, 16, 7 * perSlot, []int{0, 1, 2}}} {
+		r.leave(c.before, true)
+		for _, i := range c.restarts {
+			r.stop(i)
+		}
+		r.comeBack(c.after, true)
+		r.send(c.lasts)
+	}
+	r.expectInOrder(openbug.Expect(t, "push-replaced-before-its-anchor", "has picture"))
+}
+
+// Stores publish no track beside one of another anchor. A replay reads the pushes before its own, and their sound must not fill its slots.
+func TestThePartsOfASegmentWithSeveralPushesEachNameOneAnchor(t *testing.T) {
+	t.Parallel()
+	r := reconnectsIn(t, func(cfg *config.Channel) {
+		cfg.Segment, cfg.Parts, cfg.Tracks = timeline.NewRatio(2, 5), 5, slices.Clone(cfg.Tracks)
+		cfg.Tracks[0].Grid, _ = timeline.NewGrid(cfg.Segment, timeline.NewRatio(25, 1), timeline.Ratio{}, 0)
+		cfg.Tracks[1].Grid, _ = timeline.NewGrid(cfg.Segment, timeline.NewRatio(375, 8), timeline.Ratio{}, 48000)
+	})
+	for _, p := range r.at {
+		p.cfg, p.keepsFirst = r.cfg, true
+	}
+	r.answerAsks, r.readings = nil, 100
+	r.send(236)
+	r.pushWhileStoresAreAway(0, push{60, 110}, push{5, 8}, push{5, 4}, push{5, 117})
+	for n := 5 * (first + 6); n < 5*(first+12); n++ {
+		want := r.at[0].voter.Decision().AnchorAt(anchor.Primary, n)
+		for track := range 2 {
+			if chunks := r.at[0].copies[track][n]; chunks == nil || !bytes.Contains(chunks[len(chunks)-1], fmt.Append(nil, want.Series)) {
+				t.Errorf("track %d of part %d is not made, or does not name %+v", track, n-5*first, want)
+			}
+		}
+	}
+}
+
+// restartEncoders has them all stop in good order, and start again at once.
+func (r *reconnects) restartEncoders() {
+	for i, p := range r.at {
+		for range 5 { // a real encoder's spool keeps what it has made
+			p.deliver(r.now(i))
+		}
+		r.stop(i)
 	}
 }
 
 func TestARestartOfAllEncodersAsWaitingPushesArePlacedCostsNoPicture(t *testing.T) {
 	t.Parallel()
-	r := reconnectsIn(t, inTwoParts)
-	r.send(296)
-	r.pushWhileStoresAreAway(15, push{10, 220}, push{90, 30})
-	r.expectAllBut(openbug.Expect(t, "push-replaced-before-its-anchor", "are not aired"), 296+220, 296+220+2*perSlot)
+	for _, after := range []int{3, 15, 40} {
+		r := reconnectsIn(t, inTwoParts)
+		r.send(296)
+		r.pushWhileStoresAreAway(after, push{10, 220}, push{90, 30})
+		r.expectAll(0, 1, 2)
+	}
+}
+
+func TestPushesThatWaitAreAiredHoweverManyAndHoweverFarTheyMoveTheChannel(t *testing.T) {
+	t.Parallel()
+	blackout := []config.Blackout{{From: first + 5, To: first + 8}}
+	for name, c := range map[string]struct {
+		edit       func(*config.Channel)
+		pushes     []push
+		from, upTo int // of the pictures that were sent after the first 215, the ones that the bug may cost
+	}{
+		"too many":                {func(*config.Channel) {}, slices.Repeat([]push{{45, 10}}, anchor.MaxReplaced+2), 0, 10},
+		"as the hold ends":        {inTwoParts, []push{{62, 4}, {118, 8}, {0, 8}}, 0, 4},
+		"too far":                 {inTwoParts, []push{{10, 200}, {2, 30}}, 230, 800},
+		"across a blackout's end": {func(cfg *config.Channel) { cfg.Blackouts = blackout }, []push{{10, 300}, {40, 100}}, 150, 200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := reconnectsIn(t, c.edit)
+			r.send(215)
+			r.pushWhileStoresAreAway(0, c.pushes...)
+			r.expectAllBut(openbug.Expect(t, "push-replaced-before-its-anchor", "are not aired"), 215+c.from, 215+c.upTo)
+		})
+	}
+}
+
+// The voters put the push in a segment that is held, and the encoders pad that before they hear so.
+func TestAPushWhosePlaceIsTakenStaysInFiles(t *testing.T) {
+	t.Parallel()
+	for _, pushes := range [][]push{{{62, 4}, {118, 8}, {0, 8}}, {{62, 4}, {109, 20}}} {
+		r := reconnectsIn(t, inTwoParts)
+		r.send(215)
+		r.pushWhileStoresAreAway(0, pushes...)
+		for i, p := range r.at {
+			_ = p.tape.Work(r.now(i).Wall, nil) // its folder never fails
+			lacked, inFiles := r.lacked(i), p.picturesInFiles()
+			if slices.ContainsFunc(lacked, func(picture int) bool { return !inFiles[picture] }) {
+				t.Errorf("of %v, site %d has not aired %v, and has %d pictures in files", pushes, i, inRanges(lacked), len(inFiles))
+			}
+		}
+	}
+}
+
+var pushSeeds = flag.Uint64("push-seeds", 6, "how many histories TestPushesAirOnceAndInOrder plays")
+
+// A sender comes and goes, mostly while the stores are away, and all encoders may restart. Every fifth history has a blackout.
+func TestPushesAirOnceAndInOrder(t *testing.T) {
+	t.Parallel()
+	for seed := range *pushSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, parts := rand.New(rand.NewPCG(seed, 1)), int64(seed%3)
+			w := watch(newReconnects(t, true))
+			if parts > 0 {
+				w = watch(reconnectsIn(t, func(cfg *config.Channel) { cfg.Parts = parts }))
+			}
+			for _, p := range w.at {
+				p.keepsFirst = true
+			}
+			if from := 2 * int64(1+seed/5%4); seed%5 == 0 {
+				w.blackOut(from, from+2*int64(1+seed/20%3))
+			}
+			w.send(4*perSlot + random.IntN(100))
+			w.setStoresAway(seed%4 != 0)
+			story, isFarAhead := fmt.Sprint(w.frame), false
+			mayRestart := func() {
+				if random.IntN(6) == 0 {
+					story += " restart"
+					w.restartEncoders()
+				}
+			}
+			for range 2 + random.IntN(3) {
+				absent, lasts := random.IntN([]int{10, 70, 300}[random.IntN(3)]), 3+random.IntN([]int{12, 200}[random.IntN(2)])
+				mayRestart()
+				story += fmt.Sprint(" -", absent, " +", lasts)
+				isFarAhead = isFarAhead || parts > 0 && w.ahead(0) > 2*time.Second
+				w.leave(absent, true)
+				for i, p := range w.at { // a gateway's tables come before any picture is whole
+					p.Receive(w.a.tables(w.frame+w.a.ahead-1), w.now(i))
+				}
+				w.send(lasts)
+			}
+			w.setStoresAway(false)
+			w.send(random.IntN(60))
+			mayRestart()
+			// Replays wait until live runs have caught up, which must be before any correction of drift.
+			w.readings = 100
+			w.send(9 * perSlot)
+			t.Log(story)
+			w.expectInOrder(t)
+			switch {
+			case seed%5 == 0:
+				w.expectHidden(6 * perSlot)
+			case isFarAhead && len(w.lacked(0)) > 0: // the next push is then not moved to clear the one before
+				w.expectAllBut(openbug.Expect(t, "push-replaced-before-its-anchor", "are not aired"), 4*perSlot, len(w.sent)-9*perSlot)
+			default:
+				w.expectAll(0, 1, 2)
+			}
+		})
+	}
+}
+
+// expectInOrder demands that no picture airs after a later one, whichever site's copy each slot takes.
+func (r *reconnects) expectInOrder(t testing.TB) {
+	t.Helper()
+	newest := uint32(0)
+	for n := first; n <= first+int64(r.frame/perSlot)*r.cfg.Slots(1); n++ {
+		before := newest
+		for i, p := range r.at {
+			chunks, last := p.copies[0][n], before
+			if chunks == nil {
+				continue
+			}
+			samples, _ := cmaf.Samples(bytes.Join(chunks[1:], nil), cmaf.Init{TrackID: 1})
+			for _, s := range samples {
+				picture := binary.BigEndian.Uint32(s.Data)
+				if picture < last {
+					t.Errorf("slot %d has picture %x after %x at site %d", n-first, picture, last, i)
+					return
+				}
+				last = picture
+			}
+			newest = max(newest, last)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/base/span"
+	"lockstep/internal/encoder/tape"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
@@ -46,15 +47,18 @@ type replay struct {
 func (t *Transcoder) reviewOwed(rec *recorder, s *stretch, lacking *trackSlots) {
 	var possible slots
 	for _, a := range s.anchors {
-		possible = possible.Union(span.Range(max(a.From, s.beganIn), a.Until))
+		possible = possible.Union(span.Range(a.From, a.Until))
 	}
 	if s.spilled && len(s.anchors) > 0 && rec.feed != nil && rec.feed.reading {
 		until, isKnown := rec.spilledUntil(s)
+		if isKnown && s == rec.stretch {
+			rec.closePiece() // it may have the first of those slots
+		}
 		received := rec.slotsOf(s).Intersect(span.Range(0, until))
 		for i := range t.cfg.Tracks {
 			s.owed[i] = s.owed[i].Union(received)
 		}
-		s.spilled = !isKnown
+		s.spilled, s.liveFrom = !isKnown, until
 	}
 	if s.owed.union() == nil {
 		return
@@ -65,9 +69,7 @@ func (t *Transcoder) reviewOwed(rec *recorder, s *stretch, lacking *trackSlots) 
 			next.owed[i] = next.owed[i].Union(s.owed[i].Minus(possible))
 		}
 	}
-	if s.moved != 0 {
-		possible = possible.Minus(s.leaks(t.cfg))
-	}
+	possible = possible.Minus(anchor.Leaks(t.cfg, 0, t.channelNow(), s.moved)).Minus(t.unfillable(t.channelNow()).Minus(t.turnsOf(s.input)))
 	if !t.cfg.Feed.HasBackup() || t.cfg.Feed.Use != "" {
 		possible = possible.Intersect(t.turnsOf(s.input))
 	}
@@ -147,7 +149,7 @@ func (t *Transcoder) startReplay() {
 	}
 }
 
-// replayFrom starts a replay of the first of some slots, unless the open piece has part of those. isBacked says that the other input could fill in.
+// replayFrom starts a replay of the first of some slots, unless part of those is yet to be in a closed piece. isBacked says that the other input could fill in.
 func (t *Transcoder) replayFrom(rec *recorder, s *stretch, from, until timeline.Slot, isBacked bool) (started bool) {
 	// A replay can begin with no part that only repeats a push's last picture, so the one before ends with a segment.
 	until = min(until, t.cfg.Slots(t.cfg.SegmentFrom(from+max(t.cfg.Segment.Into(replayLasts), 1))))
@@ -155,7 +157,7 @@ func (t *Transcoder) replayFrom(rec *recorder, s *stretch, from, until timeline.
 	var lead leadIn
 	for _, one := range slices.Backward(rec.pieces) {
 		isOwn := (one.stretch == s || len(p.pieces) > 0 && p.joins(one, t.cfg)) && one.label.From <= p.until && p.from < one.label.To
-		if isOwn {
+		if isOwn && one.label.First != tape.None { // a push's tables are in the stretch before it
 			p.reads = one.stretch
 		}
 		if lead.takes(one) || isOwn {
@@ -166,7 +168,8 @@ func (t *Transcoder) replayFrom(rec *recorder, s *stretch, from, until timeline.
 		}
 	}
 	newest := rec.pieces[len(rec.pieces)-1]
-	if s == rec.stretch && len(rec.data) > 0 && newest.stretch == s && newest.label.To-t.cfg.Segment.Into(2*pieceReaches)-1 <= p.until {
+	isGrowing := len(rec.data) > 0 || !s.isLeft && t.now.Mono-rec.feed.receivedAt < silence
+	if s == rec.stretch && isGrowing && newest.stretch == s && newest.label.To-t.cfg.Segment.Into(2*pieceReaches)-1 <= p.until {
 		return false
 	}
 	for i := range s.owed {
@@ -282,8 +285,13 @@ func (p *replay) open(data []byte) {
 		if p.last.label.EndsPush {
 			f.endPush()
 		}
+		if p.last.label.EndsPush && f.launchAt == math.MaxInt64 {
+			f.past = kept{} // no run is to start in that push, whose timestamps may be those of the next
+		}
 		absent := max(next.label.Began.Sub(p.last.label.Ended), 0)
-		p.clock += absent
+		if p.clock += absent; next.label.First == tape.None { // it may have only tables, and reading it takes as long as any
+			absent += max(pieceLasts-next.label.Ended.Sub(next.label.Began), 0)
+		}
 		for s := range f.heardAt {
 			f.heardAt[s] += absent // a sound that comes back just after the first keyframe must not pass for one that has stopped
 		}
@@ -300,7 +308,11 @@ func (p *replay) read() {
 			p.steps[0] = nil
 			return
 		}
-		if !p.hasBegun && f.launchAt != math.MaxInt64 && f.clock.timed && f.cfg.Segment.Into(f.clock.reading) >= p.from {
+		reached := f.clock.reading
+		if f.conceals() { // a push may end before its decode times get there
+			reached = max(reached, f.place(f.concealed.furthest, f.clock.anchor)+rounding)
+		}
+		if !p.hasBegun && f.launchAt != math.MaxInt64 && f.clock.timed && f.cfg.Segment.Into(reached) >= p.from {
 			p.hasBegun = true
 			for l := picturesLane; int(l) < len(f.cfg.Tracks); l++ {
 				f.takeUp(l, p.from)

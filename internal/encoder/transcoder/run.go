@@ -85,10 +85,10 @@ type input struct {
 	shown    time.Duration // when the newest picture is
 	furthest time.Duration // the latest that any picture so far is shown
 	holes    []hole
-	// If the run has gone on after it was held, its slots before joinedIn are those of anchorBefore.
-	joinedIn     timeline.Slot
-	anchorBefore anchor.Anchor
-	filler       mpegts.Unit // the newest that decodes by itself
+	// If the run has gone on after it was held, its slots before joinedIn are those of anchorsBefore.
+	joinedIn      timeline.Slot
+	anchorsBefore []anchor.Anchor
+	filler        mpegts.Unit // the newest that decodes by itself
 	measures
 }
 
@@ -136,6 +136,9 @@ func (r *Run) take(u mpegts.Unit) {
 	if in == nil || !in.begun && !u.Timed {
 		return
 	}
+	if u.Timed {
+		r.guardFill(u)
+	}
 	isSound := u.Stream.Kind == mpegts.Sound
 	if u.Timed && (u.Key || isSound) {
 		in.filler = u
@@ -172,6 +175,9 @@ func (r *Run) takePicture(in *input, u mpegts.Unit) {
 	}
 	if r.leading && r.before == nil {
 		return // it opens an open group, and needs pictures from before the keyframe
+	}
+	if in.begun && u.Timed {
+		r.guardHole(in, u)
 	}
 	if !in.begun {
 		in.begun, in.from = true, r.keyAt

@@ -19,23 +19,20 @@ import (
 type arrival struct {
 	bytes []byte
 	at    timeline.Instant
+
+	endsPush bool
 }
 
 func (f *feed) setAside(p []byte) {
-	f.unread = append(f.unread, arrival{slices.Clone(p), f.now})
+	f.unread = append(f.unread, arrival{bytes: slices.Clone(p), at: f.now})
 	f.unreadBytes += eventBytes + len(p)
 	for len(f.unread) > 0 && f.unreadBytes > mostKept {
 		f.spill()
-		f.popUnread()
+		f.unreadBytes -= eventBytes + len(f.unread[0].bytes)
+		f.unread[0] = arrival{}
+		f.unread = f.unread[1:]
 	}
 	f.follower.SetAside(f.which, f.now.Mono)
-}
-
-func (f *feed) popUnread() arrival {
-	oldest := f.unread[0]
-	f.unread[0] = arrival{}
-	f.unread, f.unreadBytes = f.unread[1:], f.unreadBytes-eventBytes-len(oldest.bytes)
-	return oldest
 }
 
 // startReading takes the voters' record, if it is of this source, and then reads what has waited for it.
@@ -49,13 +46,15 @@ func (f *feed) startReading() {
 		f.recorded = recorded
 		f.demuxer.Resume(recorded.Program)
 	}
-	now := f.now
-	for len(f.unread) > 0 {
-		a := f.popUnread()
+	now, unread := f.now, f.unread
+	f.unread, f.unreadBytes = nil, 0
+	for _, a := range unread {
 		f.now = a.at
-		f.receive(a.bytes)
+		if f.receive(a.bytes); a.endsPush {
+			f.endPush()
+		}
 	}
-	f.now, f.unread = now, nil
+	f.now = now
 }
 
 // sourceDigest is the same at every site, and changes when the plan gives the input another address.

@@ -27,16 +27,17 @@ import (
 type site struct {
 	sync.Mutex
 	*transcoder.Transcoder
-	cfg      *config.Channel
-	disk     disktest.Memory
-	tape     *tape.Tape
-	uploader uploader.Uploader
-	log      bytes.Buffer
-	doubts   []func(whole bool) // that wait for an answer
-	away     bool
-	hasVoter bool
-	ended    []uploader.Part
-	copies   [4]map[timeline.Slot]uploader.Chunks // by track: the init segment, and then chunks
+	cfg        *config.Channel
+	disk       disktest.Memory
+	tape       *tape.Tape
+	uploader   uploader.Uploader
+	log        bytes.Buffer
+	doubts     []func(whole bool) // that wait for an answer
+	away       bool
+	hasVoter   bool
+	keepsFirst bool // of two complete copies of a slot, as a real store does
+	ended      []uploader.Part
+	copies     [4]map[timeline.Slot]uploader.Chunks // by track: the init segment, and then chunks
 }
 
 const primary = "udp://:5000"
@@ -103,7 +104,8 @@ func (s *site) deliver(now timeline.Instant) {
 			s.uploader.Answered(p.Upload, uploader.NoAnswer, "away", now.Mono)
 			continue
 		}
-		if !p.Init && frames(p.Body.(uploader.Chunks)) == s.cfg.Tracks[p.Track].Grid.Frames(p.Slot) {
+		isRepeat := s.keepsFirst && s.copies[p.Track][p.Slot] != nil
+		if !p.Init && !isRepeat && frames(p.Body.(uploader.Chunks)) == s.cfg.Tracks[p.Track].Grid.Frames(p.Slot) {
 			s.copies[p.Track][p.Slot] = p.Body.(uploader.Chunks)
 		}
 		s.uploader.Answered(p.Upload, http.StatusOK, "", now.Mono)

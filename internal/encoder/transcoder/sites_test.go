@@ -37,6 +37,7 @@ type sites struct {
 	down    [outcome.Sites]bool // a site's store is
 
 	statesEvidence bool
+	readings       int                               // that a meter makes in a frame's time; by default it barely keeps up with sound
 	answerAsks     func([]wire.Pending, *wire.Reply) // may be nil
 }
 
@@ -64,6 +65,8 @@ type sender struct {
 	muxer     mpegts.Muxer
 	soundSent timeline.PTS
 	extra     []byte // is sent once
+
+	decodedAhead int // by how many frames its pictures' decode times are earlier
 }
 
 func newSites(t *testing.T, edit func(*config.Feed), senders ...*sender) *sites {
@@ -107,7 +110,7 @@ func (all *sites) restart(i int) {
 		all.cfg = p.cfg
 		return
 	}
-	p.copies = old.copies
+	p.copies, p.keepsFirst = old.copies, old.keepsFirst
 }
 
 // restartStore leaves a site's voter with what it has saved.
@@ -162,7 +165,7 @@ func (all *sites) step(i int) {
 	running = slices.DeleteFunc(running, func(c *concealer) bool {
 		finished := c.finished && !c.paused
 		if all.statesEvidence {
-			c.run.Measured(make([]evidence.Reading, 10), now)
+			c.run.Measured(make([]evidence.Reading, cmp.Or(all.readings, 10)), now)
 		}
 		c.work(now)
 		return finished
@@ -201,7 +204,7 @@ func (all *sites) step(i int) {
 func (s *sender) stop(stopped bool) { s.stopped = [3]bool{stopped, stopped, stopped} }
 
 // Programme n has its map on the PID 0x20+n, its pictures on 0x200+n, and its cues on 0x300.
-func (s *sender) packets(name, frame int) (packets []byte) {
+func (s *sender) tables(frame int) (packets []byte) {
 	association := []byte{0, 0xb0, 0, 0, 1, 0xc1, 0, 0}
 	for _, n := range slices.Sorted(slices.Values(append([]byte{s.programme}, s.beside...))) {
 		association = append(association, 0, n, 0xe0, 0x20+n)
@@ -214,18 +217,23 @@ func (s *sender) packets(name, frame int) (packets []byte) {
 		section[2] = byte(len(section) + 1)
 		packets = append(packets, packetOf(pid*(0x20+int(s.programme)), frame, binary.BigEndian.AppendUint32(section, mpegts.CRC(section)))...)
 	}
+	return packets
+}
+
+func (s *sender) packets(name, frame int) []byte {
+	packets := s.tables(frame)
 	data := binary.BigEndian.AppendUint32([]byte{0, 0, 1, 1, 0x80, 0xff}, uint32(name+1)<<28|uint32(frame))
 	if frame%cmp.Or(s.keyEvery, keyEvery) == 0 {
 		data[3] = 5
 	}
-	send := func(pid uint16, pts timeline.PTS, data []byte) {
-		packets = s.muxer.AppendUnit(packets, mpegts.Unit{Stream: &mpegts.Stream{PID: pid}, Timed: true, PTS: pts, DTS: pts, Data: data}, firstPTS+s.shift)
+	send := func(pid uint16, pts, dts timeline.PTS, data []byte) {
+		packets = s.muxer.AppendUnit(packets, mpegts.Unit{Stream: &mpegts.Stream{PID: pid}, Timed: true, PTS: pts, DTS: dts, Data: data}, firstPTS+s.shift)
 	}
 	now := timeline.PTS(frame * frameTicks)
-	send(0x200+uint16(s.programme), now, append(data, 0xff))
+	send(0x200+uint16(s.programme), now, now-timeline.PTS(s.decodedAhead*frameTicks), append(data, 0xff))
 	for s.soundSent = max(s.soundSent, (now-frameTicks)/soundTicks*soundTicks); s.soundSent <= now; s.soundSent += soundTicks {
 		for _, pid := range s.sounds {
-			send(0x100+uint16(pid), s.soundSent, []byte{0xff, 0xf1, 0x4c, 0x80, 0x01, 0x3f, 0xfc, 0, pid})
+			send(0x100+uint16(pid), s.soundSent, s.soundSent, []byte{0xff, 0xf1, 0x4c, 0x80, 0x01, 0x3f, 0xfc, 0, pid})
 		}
 	}
 	packets, s.extra = append(packets, s.extra...), nil

@@ -30,7 +30,7 @@ func (t *Transcoder) followSources() {
 		} else {
 			t.feeds = append(t.feeds, newFeed(&t.common, anchor.Input(i), t.log))
 			if t.unaired.recorders = append(t.unaired.recorders, t.feeds[i].recorder); before == nil {
-				t.feeds[i].recorder.recall(t.tape.Waiting(t.cfg.Name, t.cfg.Fingerprint()), anchor.Input(i))
+				t.feeds[i].recorder.recall(t.tape.Waiting(t.cfg.Name), anchor.Input(i))
 			}
 			if was := slices.IndexFunc(before, func(f *feed) bool { return f.reads(source) }); was >= 0 {
 				t.feeds[i].cues = slices.Clone(before[was].cues) // they are of the same programme

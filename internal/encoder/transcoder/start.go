@@ -1,6 +1,8 @@
 package transcoder
 
 import (
+	"time"
+
 	"lockstep/internal/encoder/uploader"
 	"lockstep/internal/plan/config"
 )
@@ -12,6 +14,16 @@ import (
 // AwaitsStart reports whether a push can still start the channel.
 func (t *Transcoder) AwaitsStart() bool {
 	return t.cfg.AwaitsPush() && !t.follower.Answered() && t.hostNow() < t.cfg.Segment.Times(t.cfg.First)
+}
+
+// KeptSince returns when the oldest input came that an earlier process has left, if there is any.
+func (t *Transcoder) KeptSince() (since time.Time, hasKept bool) {
+	for _, rec := range t.unaired.recorders {
+		if len(rec.pieces) > 0 && rec.pieces[0].closedAt == 0 && (!hasKept || rec.pieces[0].label.Began.Before(since)) {
+			since, hasKept = rec.pieces[0].label.Began, true
+		}
+	}
+	return since, hasKept
 }
 
 // Start goes on as the channel that a push has started, which has another fingerprint. Call Configure next.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 	"lockstep/test/openbug"
 )
@@ -23,11 +24,15 @@ func newAwaited(t *testing.T, copies bool, parked timeline.Slot, frames int) *re
 	return r
 }
 
-// startAt does as the leader does. To the stores that is a new channel.
-func (r *reconnects) startAt(slot timeline.Slot) {
+func (r *reconnects) startedAt(slot timeline.Slot) *config.Channel {
 	cfg := *r.cfg
 	cfg.AwaitsPushFrom, cfg.First = time.Time{}, first+slot
-	r.cfg = &cfg
+	return &cfg
+}
+
+// startAt does as the leader does. To the stores that is a new channel.
+func (r *reconnects) startAt(slot timeline.Slot) {
+	r.cfg = r.startedAt(slot)
 	for _, p := range r.at {
 		p.Start(r.cfg, p.uploader.Open(r.cfg))
 		p.Configure(r.cfg, time.Minute, tenures)
@@ -77,6 +82,37 @@ func TestAPushIsAiredFromItsFirstPictureHoweverLateItsChannelIsStarted(t *testin
 					r.startAt(2)
 					r.send(8 * perSlot)
 					r.expectFromFirst(len(r.sent) - 3*perSlot)
+				})
+			}
+		}
+	}
+}
+
+func TestAPushThatHasEndedIsAiredThoughAllItsEncodersRestartBeforeItsChannelIsStarted(t *testing.T) {
+	t.Parallel()
+	for _, copies := range []bool{false, true} {
+		for _, pushes := range []int{1, 2} {
+			for _, waits := range []int{-1, 20, 8 * perSlot} { // after the restart, or -1 if it is started meanwhile
+				t.Run(fmt.Sprintf("copied: %v, %d pushes, started after %d", copies, pushes, waits), func(t *testing.T) {
+					r := newAwaited(t, copies, 1000, 3)
+					r.decideByCopies()
+					for range pushes {
+						r.send(140)
+						r.leave(70, true)
+					}
+					r.senders = nil
+					if waits < 0 {
+						r.cfg = r.startedAt(2)
+					}
+					for i := range r.at {
+						r.stop(i)
+					}
+					if waits > 0 {
+						r.run(0, r.frame+waits)
+						r.startAt(2)
+					}
+					r.run(0, r.frame+12*perSlot)
+					r.expectFromFirst(len(r.sent))
 				})
 			}
 		}

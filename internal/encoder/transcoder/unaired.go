@@ -61,8 +61,8 @@ func (t *Transcoder) tendTape() {
 		if !slices.Contains(t.all(), rec.feed) {
 			rec.end()
 		}
-		if rec.feed != nil && rec.followFeed() {
-			t.unaired.reviewAt = 0
+		if rec.feed != nil {
+			rec.followFeed()
 		}
 	}
 	t.tendReplay()
@@ -215,7 +215,7 @@ func (t *Transcoder) reviewPieces(rec *recorder, lacking, overdue, undecided *tr
 			label.Left = label.Left && !waits && !leadsSaved
 			p.Save(label)
 		}
-		if waits || leadsInUse {
+		if waits || leadsInUse || why != deleted && rec.isJoinedTo(p) {
 			continue
 		}
 		if rec.pieces[i] = nil; !p.label.Left {
@@ -269,8 +269,11 @@ func (l *leadIn) takes(p *piece) bool {
 // SaveInput puts on the tape all input whose slots are unsettled. Call it before the process ends.
 func (t *Transcoder) SaveInput() {
 	for _, rec := range t.unaired.recorders {
-		if rec.feed != nil {
-			rec.closePiece()
+		if rec.feed == nil {
+			continue
+		}
+		if rec.closePiece(); t.conceals() {
+			rec.noteEnd()
 		}
 	}
 	t.review(stopping)

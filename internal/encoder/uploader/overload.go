@@ -95,8 +95,8 @@ func (t *Track) rest(now time.Duration) {
 	}
 }
 
-// holdsBack reports whether a parcel must wait for its store's sake. The track is pumped when it may go.
-func (t *Track) holdsBack(r *route, p *parcel) bool {
+// mustWait reports whether a parcel must wait for its store's sake. The track is pumped when it may go.
+func (t *Track) mustWait(r *route, p *parcel) bool {
 	o := &r.store.overload
 	held := !within(r.advice.urgent, p.slot) && t.awaitsEarlier(r, p)
 	if !held && t.yields(r, p) {

@@ -122,15 +122,15 @@ func (t *Track) contentOf(body Body, size int) func() spool.Segment {
 	}
 }
 
-// isHeldUp reports whether a parcel is unlikely to be taken in a moment.
-func (t *Track) isHeldUp(p *parcel) bool {
+// isDelayed reports whether a parcel is unlikely to be taken in a moment.
+func (t *Track) isDelayed(p *parcel) bool {
 	r := t.routeAt(p.slot)
 	return p.tried || t.channel.classOf(p.slot) != live || r == nil || !r.store.answers()
 }
 
 // tendSpool moves segments between memory and the spool.
 func (t *Track) tendSpool() {
-	t.save(t.isHeldUp)
+	t.save(t.isDelayed)
 	ch, s := t.channel, &t.spooled
 	if !s.inUse {
 		return

@@ -12,7 +12,10 @@ const (
 	maxStreams = MaxUploads * 3 / 4
 	// These keep old segments from delaying live ones at a store that has just come back.
 	maxBacklog, maxBacklogBytes = 96, 24 << 20
-	probeEvery                  = 100 * time.Millisecond
+	// maxReminders is how many init segments that a store has taken before may be on their way to it again. If all went at once, the last
+	// would time out at a store that is only busy. That would count as another absence, after which all would go again.
+	maxReminders = 32
+	probeEvery   = 100 * time.Millisecond
 )
 
 // class is how urgent an upload is. Each has its own queue, and all but live share the limits of the backlog.
@@ -35,6 +38,7 @@ type store struct {
 	called     *route            // whose turn it is, during drain
 	away       bool              // the last upload got no answer
 	absences   int               // how often it has gone away
+	inits      int               // that are under way
 	overload   overload
 	replied    bool // to any progress report
 	probeAt    time.Duration
@@ -104,13 +108,16 @@ func (s *store) admitInit(r *route, now time.Duration) bool {
 		s.probeAt = now + probeEvery
 		return true
 	}
-	return s.admit(r, live)
+	return (!r.hasInit || s.inits < maxReminders) && s.admit(r, live)
 }
 
 func (s *store) ended(u *Upload, status int, now time.Duration) {
 	answered := status != NoAnswer
 	if u.chains {
 		s.chains.ended(status)
+	}
+	if u.Init {
+		s.inits--
 	}
 	s.busy[u.class]--
 	s.backlogBytes -= u.size

@@ -49,3 +49,13 @@ func TestEveryTrackSendsItsInitSegmentAgainToAStoreThatIsBack(t *testing.T) {
 		t.Errorf("%d channels sent %d init segments", channels, inits)
 	}
 }
+
+func TestAStoreThatIsBackIsRemindedOfAFewInitSegmentsAtATime(t *testing.T) {
+	s := &store{inits: maxReminders}
+	if s.admitInit(&route{hasInit: true}, 0) || !s.admitInit(&route{}, 0) {
+		t.Error("only an init segment that the store has never had should go now")
+	}
+	if s.ended(&Upload{Init: true}, http.StatusOK, 0); !s.admitInit(&route{hasInit: true}, 0) {
+		t.Error("an answer did not make room for the next")
+	}
+}

@@ -173,6 +173,7 @@ func (t *Track) sendInit(r *route, now time.Duration) {
 	}
 	u := t.begin(r, live)
 	u.Init, r.sendingInit = true, true
+	r.store.inits++
 	u.last = Part{Upload: u, Body: Chunks{t.init}, Last: true}
 	t.channel.uploader.Send(u.last)
 }
@@ -183,7 +184,7 @@ func (t *Track) start(p *parcel, again bool) bool {
 	if r == nil {
 		return false
 	}
-	if t.holdsBack(r, p) {
+	if t.mustWait(r, p) {
 		return false
 	}
 	class := t.classOn(r, p)

@@ -32,7 +32,7 @@ func Canonical(segment []byte, timescale, delay int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rewritten(segment, in, timescale, delay, true)
+	return rewritten(segment, in, timescale, delay)
 }
 
 // Restated is Canonical, but gives pictures another colour, or states none.
@@ -42,20 +42,10 @@ func Restated(segment []byte, timescale, delay int64, colour Colour) ([]byte, er
 		return nil, err
 	}
 	in.Colour = colour
-	return rewritten(segment, in, timescale, delay, true)
+	return rewritten(segment, in, timescale, delay)
 }
 
-// WithEightBitSlate returns a canonical init segment without Init.TenBitSlate, as 1de96a6f wrote it.
-func WithEightBitSlate(canonical []byte) []byte {
-	in, err := ParseInit(canonical)
-	if err != nil || !in.TenBitSlate {
-		return canonical
-	}
-	older, _ := rewritten(canonical, in, in.Timescale, in.Delay, false) // it has been through once
-	return older
-}
-
-func rewritten(segment []byte, in Init, timescale, delay int64, tenBitSlate bool) ([]byte, error) {
+func rewritten(segment []byte, in Init, timescale, delay int64) ([]byte, error) {
 	if in.Kind == Text {
 		return TextInit(in.Codec, timescale), nil
 	}
@@ -73,7 +63,7 @@ func rewritten(segment []byte, in Init, timescale, delay int64, tenBitSlate bool
 
 	boxes := entry.Body[videoEntryFields:]
 	code, config, err := canonicalVideoConfig(in)
-	header.tenBitSlate = tenBitSlate && code == "hvcC" && err == nil && 8+config[hevcLumaDepthAt]&7 == 10
+	header.tenBitSlate = code == "hvcC" && err == nil && 8+config[hevcLumaDepthAt]&7 == 10
 	across, down := pixelShape(boxes)
 	header.handler, header.width, header.height = "vide", min(in.Width*int(across)/int(down), math.MaxUint16), in.Height
 	w.init(header, func() {

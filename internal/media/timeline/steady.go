@@ -75,25 +75,25 @@ func (s Steady) Say(host Instant) Said { return Said{s.counted(host), s.Basis} }
 // step is made up at once by as much as the time since the last call allows.
 func (s Steady) Hear(host Instant, others ...Said) Steady {
 	s.Time, s.Mono = s.counted(host), host.Mono
-	witnesses := withBasis(others, Agreed)
-	if booted := withBasis(others, AtLeast); len(witnesses) == 0 && s.Basis == HostAlone && len(booted) > 0 {
+	references := withBasis(others, Agreed)
+	if booted := withBasis(others, AtLeast); len(references) == 0 && s.Basis == HostAlone && len(booted) > 0 {
 		return Steady{AtLeast, booted[0], host.Mono} // it knows no more than they do
 	}
-	if len(witnesses) == 0 && s.Basis == HostAlone { // the nodes of a new cluster have only each other
+	if len(references) == 0 && s.Basis == HostAlone { // the nodes of a new cluster have only each other
 		for _, t := range withBasis(others, HostAlone) {
 			if agree(t, s.Time) || agree(t, host.Wall) {
-				witnesses = append(witnesses, t)
+				references = append(references, t)
 			}
 		}
 	}
-	for _, t := range witnesses {
+	for _, t := range references {
 		sidesWithHost := s.Basis != Agreed || t.Sub(host.Wall).Abs() < t.Sub(s.Time).Abs()
 		if sidesWithHost && agree(t, host.Wall) {
 			return Steady{Agreed, host.Wall, host.Mono}
 		}
 	}
-	if s.Basis != Agreed && len(witnesses) > 0 {
-		return Steady{Agreed, witnesses[0], host.Mono}
+	if s.Basis != Agreed && len(references) > 0 {
+		return Steady{Agreed, references[0], host.Mono}
 	}
 	return s
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -15,6 +16,7 @@ import (
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
 	"lockstep/internal/node/controlnode"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/transport/mtls"
@@ -91,7 +93,7 @@ channels:
 	shown := func(holder string) (all string) {
 		for path, method := range map[string]string{follower.Path: http.MethodPost, controlnode.Prefix + "share": http.MethodGet} {
 			var answer json.RawMessage
-			_ = mtls.Call(t.Context(), c.credentials(holder).Client("a"), method, "https://"+c.known.Store("a").Address+path, []byte("{}"), &answer) // a refusal shows nothing
+			_ = c.callReading(t, outcome.Newest, holder, method, path, &answer) // a refusal shows nothing
 			all += string(answer)
 		}
 		return all
@@ -104,14 +106,36 @@ channels:
 	await(t, "e2 gets none", func() bool { return !strings.Contains(shown("e2"), "secret-of") })
 }
 
-func TestAnEarlierReleasesPackagerGetsNoPlanOnceTheGateIsOpen(t *testing.T) {
+// reading is a transport that states a version, as a node's does. With 0 it states none.
+type reading struct {
+	http.RoundTripper
+	version outcome.Version
+}
+
+func (r reading) RoundTrip(request *http.Request) (*http.Response, error) {
+	if r.version != 0 {
+		request.Header.Set("Lockstep-Reads", strconv.Itoa(int(r.version)))
+	}
+	return r.RoundTripper.RoundTrip(request)
+}
+
+// callReading calls store a as a node whose release reads a version.
+func (c *cluster) callReading(t *testing.T, version outcome.Version, holder, method, path string, answer any) error {
+	client := &http.Client{Transport: reading{c.credentials(holder).Client("a").Transport, version}}
+	return mtls.Call(t.Context(), client, method, "https://"+c.known.Store("a").Address+path, []byte("{}"), answer)
+}
+
+func TestOnlyAnEncoderOfTheLastReleaseGetsThePlanOnceTheGateIsOpen(t *testing.T) {
 	c := start(t)
 	member, _ := c.nodes.Load("a")
 	await(t, "a's own member has a quorum", func() bool { return member.(*controlnode.Node).Status().Quorum })
-	for holder, refused := range map[string]bool{config.IngestName("a"): false, "s": true} {
-		err := mtls.Call(t.Context(), c.credentials(holder).Client("a"), http.MethodPost, "https://"+c.known.Store("a").Address+follower.Path, []byte("{}"), &struct{}{})
-		if refused != (mtls.StatusOf(err) == http.StatusUpgradeRequired) {
-			t.Errorf("%s, which states no version, got %v", holder, err)
+	for _, holder := range []string{config.IngestName("a"), "s"} {
+		for _, reads := range []outcome.Version{0, outcome.OldestPeer, outcome.Newest} {
+			err := c.callReading(t, reads, holder, http.MethodPost, follower.Path, &struct{}{})
+			refused := reads == 0 || holder == "s" && reads < outcome.Newest
+			if refused != (mtls.StatusOf(err) == http.StatusUpgradeRequired) {
+				t.Errorf("%s, which reads version %d, got %v", holder, reads, err)
+			}
 		}
 	}
 }

@@ -44,8 +44,5 @@ func (n *Node) askArchivedPosition(ctx context.Context, packager string) (at cha
 	ctx, cancel := context.WithTimeout(ctx, imageTimeout)
 	defer cancel()
 	err = mtls.Call(ctx, n.client, http.MethodGet, "http://"+packager+archivedPositionPath, nil, &at)
-	if mtls.StatusOf(err) == http.StatusNotFound {
-		return at, nil // it runs an earlier release, and can say no more than it does as a witness
-	}
 	return at, err
 }

@@ -51,7 +51,7 @@ func (m *member) balance(ctx context.Context) (err error) {
 	if len(moves.Reassignments) > 0 {
 		safe, unsafe := m.api.Vet(ctx, moves.Reassignments, rebalance.IsSafe)
 		for _, move := range unsafe {
-			balancer.Hold(move.Channel, m.Now())
+			balancer.LeaveAlone(move.Channel, m.Now())
 		}
 		_, err = m.api.Reassign(ctx, safe)
 	}

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/state"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
@@ -60,7 +61,7 @@ func (n *Node) sync(ctx context.Context) error {
 	var committed uint64
 	err = json.Unmarshal(body, &committed)
 	for err == nil && n.plan.Load().catalogRevision < committed {
-		raftlog.Pause(ctx, syncPoll)
+		timeline.Sleep(ctx, syncPoll)
 		err = ctx.Err()
 	}
 	return err

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lockstep/internal/control/api"
-	"lockstep/internal/control/raftlog"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/transport/mtls"
 )
@@ -21,7 +20,7 @@ func (n *Node) serveClock(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w
 func (m *member) readClocks(ctx context.Context) {
 	var reading sync.WaitGroup
 	defer reading.Wait()
-	for pause := time.Duration(0); raftlog.Pause(ctx, pause); {
+	for pause := time.Duration(0); timeline.Sleep(ctx, pause); {
 		members := MembersOf(m.node.known())
 		for _, node := range slices.Concat(members, m.node.witnesses()) {
 			if node != m.Store && slices.Contains(members, m.Store) {

@@ -21,7 +21,6 @@ import (
 	"lockstep/internal/control/state"
 	"lockstep/internal/control/webhook"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -198,7 +197,6 @@ func (m *member) due(leads bool) (commands []catalog.Command) {
 	if leads {
 		editions, excused = m.owing()
 	}
-	takesRestored := m.writes(outcome.Corrected)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !leads {
@@ -209,7 +207,6 @@ func (m *member) due(leads bool) (commands []catalog.Command) {
 	active, _ := m.state.Tagged(state.ActiveTag)
 	now := m.Now().Add(-m.node.time.now().Unproven)
 	m.tally.Idle = !slices.ContainsFunc(active, func(ch *state.Channel) bool { return ch.Start.Before(now) })
-	m.tally.TakesRestored = takesRestored
 	packagers := map[string][]string{}
 	for _, p := range m.node.known().Packagers() {
 		packagers[p.Region] = append(packagers[p.Region], p.Name)

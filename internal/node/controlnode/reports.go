@@ -59,7 +59,7 @@ func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
 		}
 	}
 	report()
-	raftlog.Pause(ctx, rand.N(load.ReportEvery)) // nodes that start together do not report together
+	timeline.Sleep(ctx, rand.N(load.ReportEvery)) // nodes that start together do not report together
 	timeline.Every(ctx, load.ReportEvery, report)
 }
 

@@ -88,7 +88,7 @@ func (n *Node) routes() http.Handler {
 	allow("GET "+sharePath, n.forPlanned(n.serveShare), append(anyNode, pki.Reader)...)
 	allow("GET "+PredecessorPrefix, n.servePredecessor, append(anyNode, pki.Operator)...)
 	allow("GET "+takedown.Path, n.serveTakedowns, pki.Reader)
-	allow("GET "+withdrawalsPath, n.serveWithdrawals, anyNode...)
+	allow("GET "+WithdrawalsPath, n.serveWithdrawals, anyNode...)
 	allow("GET "+pastPath, n.servePast, pki.Store)
 	allow("GET "+clockPath, n.serveClock, pki.Store)
 	if n.Role == "packager" {

@@ -10,7 +10,6 @@ import (
 	"lockstep/internal/base/flight"
 	"lockstep/internal/control/api"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/transport/mtls"
 )
 
@@ -22,7 +21,7 @@ func (m *member) noteSourceTimes(ctx context.Context) {
 	var last api.SourceTimes
 	var reported string
 	timeline.Every(ctx, api.SourceTimesEvery, func() {
-		if !m.Status().Leads() || !m.writes(outcome.Corrected) { // an earlier release would drop the figure
+		if !m.Status().Leads() {
 			return
 		}
 		times := m.node.askSourceTimes(ctx)

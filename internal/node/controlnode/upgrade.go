@@ -14,6 +14,8 @@ import (
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/raftlog"
+	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
@@ -56,14 +58,14 @@ func (n *Node) inherit() {
 	switch p := n.plan.Load(); {
 	case cluster == nil || p != nil && !p.inherited:
 	case p == nil || p.cluster != cluster:
-		cluster.Inherited = true
+		cluster.Inherited, cluster.Gate = true, config.GateAt(outcome.OldestPeer)
 		n.follow(&plan{cluster: cluster, catalog: new(catalog.State), inherited: true}, takedowns)
 	case n.started():
 		n.live.TakeDown(takedowns...)
 	}
 }
 
-// servePredecessor falls silent with the import, so that a node of the release before takes its file for unconfirmed, and deletes nothing.
+// servePredecessor falls silent with the import, so that no node starts on the file any more.
 func (n *Node) servePredecessor(w http.ResponseWriter, r *http.Request) {
 	if !n.AwaitsImport() {
 		http.Error(w, "this cluster's plan is in its control log; use a newer lockstep", http.StatusGone)
@@ -75,7 +77,7 @@ func (n *Node) servePredecessor(w http.ResponseWriter, r *http.Request) {
 // awaitImport returns once the node has a share on its disk. The first site's member makes the import.
 func (n *Node) awaitImport(ctx context.Context) {
 	var reported string
-	for ; ctx.Err() == nil; raftlog.Pause(ctx, importEvery) {
+	for ; ctx.Err() == nil; timeline.Sleep(ctx, importEvery) {
 		p := n.plan.Load()
 		if p != nil && !p.inherited {
 			share := n.follower.Status()
@@ -89,7 +91,7 @@ func (n *Node) awaitImport(ctx context.Context) {
 		if !n.AwaitsImport() || n.Name != MembersOf(n.known())[0] {
 			continue
 		}
-		err := n.importIfUpgraded(ctx)
+		err := n.importIfAllAnswer(ctx)
 		n.importWaits.Store(&err)
 		if err != nil && err.Error() != reported {
 			reported = err.Error()
@@ -98,8 +100,8 @@ func (n *Node) awaitImport(ctx context.Context) {
 	}
 }
 
-// importIfUpgraded waits for every store and packager, since one of the release before would miss all later changes.
-func (n *Node) importIfUpgraded(ctx context.Context) error {
+// importIfAllAnswer waits for every store and packager, since a silent one may know of a later file or takedown.
+func (n *Node) importIfAllAnswer(ctx context.Context) error {
 	shares := n.gatherShares(ctx)
 	planned := n.known()
 	silent := slices.DeleteFunc(shares.silent, func(name string) bool { return planned.NodeNamed(name).Name == "" })
@@ -109,7 +111,7 @@ func (n *Node) importIfUpgraded(ctx context.Context) error {
 	case n.member.wasRestored():
 		return errors.New("this store is restored, and an archive may have a later plan; run `lockstep recover`, and if that rebuilds no log, `lockstep control import`")
 	case len(silent) > 0:
-		return fmt.Errorf("not upgraded, or out of reach: %.300s; if those are gone for good, run `lockstep control import`", strings.Join(silent, ", "))
+		return fmt.Errorf("out of reach: %.300s; if those are gone for good, run `lockstep control import`", strings.Join(silent, ", "))
 	}
 	in, err := n.before.Survey(ctx)
 	if err != nil {

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	withdrawalsPath = Prefix + "withdrawals"
+	// WithdrawalsPath is where a node tells others the takedowns and revocations that it knows.
+	WithdrawalsPath = Prefix + "withdrawals"
 	withdrawalsFile = "withdrawals.json"
 	// Such a node asks so many others, so often.
 	withdrawalsAskedOf, withdrawalsEvery = 8, 2 * time.Second
@@ -62,7 +63,7 @@ func (n *Node) askForWithdrawals(ctx context.Context) {
 	for _, i := range rand.Perm(len(others))[:min(len(others), askedOf)] {
 		asking.Go(func() {
 			var theirs withdrawals
-			if mtls.Call(ctx, n.client, http.MethodGet, "http://"+others[i]+withdrawalsPath, nil, &theirs) == nil {
+			if mtls.Call(ctx, n.client, http.MethodGet, "http://"+others[i]+WithdrawalsPath, nil, &theirs) == nil {
 				n.obey(theirs)
 			}
 		})

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -53,13 +52,8 @@ type Control interface {
 	KeepReportingInputs(ctx context.Context, report func() inputs.Report)
 }
 
-// Run runs the named encoder until ctx ends, with no control log.
-func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) error {
-	return RunWith(ctx, live, nil, synthetic.Options{Name: name, Log: log})
-}
-
-// RunWith is Run with the core's options. It sets Cluster, Send, State, Life, HasStreams and Spool itself. control may be nil.
-func RunWith(ctx context.Context, live *config.Live, control Control, o synthetic.Options) error {
+// Run runs the encoder that the options name until ctx ends. It sets Cluster, Send, State, Life, HasStreams and Spool itself. control may be nil.
+func Run(ctx context.Context, live *config.Live, control Control, o synthetic.Options) error {
 	cluster := live.Current()
 	site, self, found := synthetic.Find(cluster, o.Name)
 	if !found {

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/encoder/synthetic"
 	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/encoder/synthetic/source"
 	"lockstep/internal/media/timeline"
@@ -46,10 +47,13 @@ func startNodes(t *testing.T) *config.Cluster {
 	rig.Must(t, err)
 	rig.Must(t, pki.Issue(c.Credentials, c))
 
+	encode := func(ctx context.Context, live *config.Live, name string, log *slog.Logger) error {
+		return encodernode.Run(ctx, live, nil, synthetic.Options{Name: name, Log: log})
+	}
 	var nodes sync.WaitGroup
 	t.Cleanup(nodes.Wait)
 	for name, run := range map[string]func(context.Context, *config.Live, string, *slog.Logger) error{
-		c.Source.Name: sourcenode.Run, c.Sites[0].Encoders[0].Name: encodernode.Run,
+		c.Source.Name: sourcenode.Shards{}.Run, c.Sites[0].Encoders[0].Name: encode,
 	} {
 		nodes.Go(func() {
 			if err := run(t.Context(), config.Fixed(c), name, slog.New(slog.DiscardHandler)); err != nil {

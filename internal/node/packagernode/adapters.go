@@ -50,9 +50,9 @@ func (n forCore) Publish(view packager.View) {
 	}
 	if len(view.Rows) > 0 {
 		end := view.Channel.Start(view.Edge + 1)
-		n.archive.Witness(end)
+		n.archive.NoteDecided(end)
 		if view.Rows[len(view.Rows)-1].HasMedia() {
-			n.archive.WitnessMedia(end)
+			n.archive.NoteAired(end)
 		}
 	}
 }

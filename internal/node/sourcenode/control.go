@@ -2,6 +2,7 @@ package sourcenode
 
 import (
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"time"
@@ -26,11 +27,13 @@ func (n *node) routes(log *slog.Logger) http.Handler {
 	mux.HandleFunc("POST /cues", servePost(n, n.core.Cue, func(c source.Cue) {
 		log.Info("signalling a break", "channel", c.Channel, "in", c.In, "duration", c.Duration)
 	}))
-	mux.HandleFunc("GET /record", n.serveRecord)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(monitor.Machine, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	return pki.Allow(mux, pki.Operator)
+	all := http.NewServeMux()
+	all.Handle("/", pki.Allow(mux, pki.Operator))
+	all.Handle("GET /record", pki.Allow(http.HandlerFunc(n.serveRecord), pki.Operator, pki.Source)) // one shard asks the others
+	return all
 }
 
 // servePost hands the core a request, and answers with what it makes of it.
@@ -41,6 +44,9 @@ func servePost[Request, Answer any](n *node, take func(Request, time.Time) (Answ
 		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxFaultBytes))
 		body.DisallowUnknownFields()
 		err := body.Decode(&request)
+		if err == nil && n.shards.Own.Of > 1 {
+			err = errors.New("a source that runs in shards takes no faults or cues")
+		}
 		if err == nil {
 			n.do(func(now time.Time) { answer, err = take(request, now) })
 		}
@@ -64,5 +70,13 @@ func (n *node) serveRecord(w http.ResponseWriter, r *http.Request) {
 	var record source.Record
 	n.do(func(time.Time) { record = n.core.Record(since) })
 	record.Now = time.Now()
+	for _, address := range n.shards.Others {
+		other, err := source.Client{HTTP: n.client, Address: address}.Record(r.Context(), since)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+			return
+		}
+		record.Join(other)
+	}
 	mtls.Reply(w, record)
 }

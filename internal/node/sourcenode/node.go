@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -27,7 +28,16 @@ const (
 	requestTimeout = 30 * time.Second
 )
 
+// Shards lets several machines share a source that is too large for one. The zero value is a source that runs alone.
+type Shards struct {
+	Own source.Shard
+	// Others are the control addresses of the other shards, at the shard that observers ask for the record.
+	Others []string
+}
+
 type node struct {
+	shards Shards
+	client *http.Client // for the other shards
 	live   *config.Live
 	relays *relay.Relays
 
@@ -37,7 +47,7 @@ type node struct {
 }
 
 // Run runs the source until ctx ends.
-func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) error {
+func (shards Shards) Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) error {
 	cluster := live.Current()
 	if _, err := cluster.Node("source", name); err != nil {
 		return err
@@ -58,7 +68,8 @@ func Run(ctx context.Context, live *config.Live, name string, log *slog.Logger) 
 	}
 
 	out.resolve(cluster, true)
-	n := &node{live: live, out: out, relays: &relay.Relays{Log: log}, core: source.New(cluster, out.send, time.Now())}
+	n := &node{shards: shards, client: creds.Client(name), live: live, out: out, relays: &relay.Relays{Log: log}}
+	n.core = source.New(cluster, shards.Own, out.send, time.Now())
 	n.relays.Reconfigure(ctx, cluster)
 	n.core.SendCue = out.sendCue
 	reconfigure := func(*config.Cluster) {

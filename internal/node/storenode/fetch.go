@@ -54,7 +54,7 @@ func (l *incarnation) fetch(f store.Fetch, d *download) {
 // rank returns a fetch's place on the link and at the peer's disk, and how long the peer may be silent.
 func rank(f store.Fetch) (trunk.Class, priority, time.Duration) {
 	switch {
-	case f.Spare:
+	case f.Optional:
 		return trunk.Background, wire.Refill, policy.BackgroundSilence
 	case f.Background:
 		return trunk.Background, wire.Single, policy.BackgroundSilence

@@ -18,13 +18,17 @@ type health struct {
 	until    time.Duration // by timeline.Mono
 }
 
+// findingLasts is how many times as long as it took a finding stands, so that probes get a hundredth of a large store's time.
+const findingLasts = 100
+
 // check returns the last finding if that still stands, or else a new one.
 func (h *health) check(find func() []string) []string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if timeline.Mono() >= h.until {
+	if began := timeline.Mono(); began >= h.until {
 		h.problems = find()
-		h.until = timeline.Mono() + policy.Chores
+		ended := timeline.Mono()
+		h.until = ended + min(max(findingLasts*(ended-began), policy.Chores), policy.IdleChores)
 	}
 	return h.problems
 }

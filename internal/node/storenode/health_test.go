@@ -23,3 +23,17 @@ func TestProbesShareAFindingOnlyForAMoment(t *testing.T) {
 		}
 	})
 }
+
+func TestProbesGetAHundredthOfALargeStoresTime(t *testing.T) {
+	for took, want := range map[time.Duration]int{5 * time.Millisecond: 20, 250 * time.Millisecond: 8} {
+		synctest.Test(t, func(t *testing.T) {
+			h, findings := health{until: -1 << 62}, 0
+			for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(time.Millisecond) {
+				h.check(func() []string { findings++; time.Sleep(took); return nil })
+			}
+			if findings != want {
+				t.Errorf("%d findings of %v each in 10 s; want %d", findings, took, want)
+			}
+		})
+	}
+}

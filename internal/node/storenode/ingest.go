@@ -131,7 +131,8 @@ func (n *node) ingest(r *http.Request, to address, passed bool, read func(*reade
 		From: senderOf(r), Run: run, Passed: passed, Flaws: flawsOf(r, passed), CMSD: strings.Join(r.Header.Values(cmsd.Header), ","),
 	})
 	defer u.Abort()
-	if isOutside := !to.IsCutByCluster() || to.Tracks[to.track].Kind == config.Text; isOutside && !passed && to.rest != "" {
+	isOutside := !to.IsCutByCluster() || to.Tracks[to.track].Kind == config.Text
+	if isOutside && !passed && to.rest != "" {
 		if err := intake.naming.begin(to, timeline.Now().Mono); err != nil {
 			return "", err
 		}

@@ -18,7 +18,8 @@ func (n *node) describe(r *load.Report) {
 	r.Disk, r.Used = space.Used+max(space.Free, 0), space.Used
 	r.Trouble = message(cmp.Or(n.voter.trouble(), n.media.Refusal(medialog.Ingest)))
 	r.WriteTime = max(space.Writing, n.voter.writeTime(timeline.Mono()))
-	n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
+	n.voter.current().read(func(core *store.Store, now timeline.Instant) {
+		r.Locked = n.voter.mu.share(now.Mono)
 		r.Hears, r.Releases = core.HeardEncoders(), core.Releases()
 		for _, peer := range core.Peers() {
 			if peer.Role == "store" && peer.Live {

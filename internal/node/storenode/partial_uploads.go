@@ -14,7 +14,6 @@ import (
 	"lockstep/internal/base/disk"
 	"lockstep/internal/ingest"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store"
 	"lockstep/internal/store/policy"
@@ -42,7 +41,7 @@ const partialUploadName = "%016x-%d-%d-%d"
 
 func partialUploadKeyOf(ref store.Ref) partialUploadKey {
 	key := keyByPosition(ref)
-	if isText(ref) && ref.Channel.Gate.Writes(outcome.Corrected) {
+	if isText(ref) {
 		key.track = textID(ref.Channel, ref.Track)
 	}
 	return key

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -100,8 +101,8 @@ func (n *node) status() Status {
 	l.read(func(core *store.Store, now timeline.Instant) {
 		s.Status, s.Disk.DiskStatus = core.StatusWith(statuses, now), core.DiskStatus()
 	})
-	if s.Disk.HeldUp {
-		s.Disk.Refusal = message(n.media.Refusal(medialog.HeldUp))
+	if s.Disk.Blocked {
+		s.Disk.Refusal = message(n.media.Refusal(medialog.Blocked))
 	}
 	s.LossyLinks = n.lossyLinks()
 	if n.control != nil {
@@ -152,9 +153,10 @@ func message(err error) string {
 func (n *node) serveStatus(w http.ResponseWriter, r *http.Request) {
 	status := n.status()
 	status.Holdings = map[string]holdings.Statement{}
-	for name := range n.lineup.Load().channels { // one at a time, since votes wait meanwhile
-		n.voter.current().read(func(core *store.Store, now timeline.Instant) { status.Holdings[name] = core.Holdings(name, now) })
-	}
+	names := slices.Collect(maps.Keys(n.lineup.Load().channels))
+	n.voter.current().readEach(len(names), func(core *store.Store, i int, now timeline.Instant) {
+		status.Holdings[names[i]] = core.Holdings(names[i], now)
+	})
 	mtls.Compressed(func(w http.ResponseWriter, _ *http.Request) { mtls.Reply(w, status) })(w, r)
 }
 

@@ -14,6 +14,8 @@ type timedMutex struct {
 	mutex   sync.Mutex
 	takenAt time.Duration
 	observe func(held time.Duration)
+
+	held, since time.Duration // see share
 }
 
 func (m *timedMutex) Lock() {
@@ -23,12 +25,20 @@ func (m *timedMutex) Lock() {
 
 func (m *timedMutex) Unlock() {
 	held := timeline.Mono() - m.takenAt
+	m.held += held
 	m.mutex.Unlock()
 	m.observe(held)
 }
 
 // turnIsOver may be called only by the holder.
 func (m *timedMutex) turnIsOver() bool { return timeline.Mono()-m.takenAt >= policy.Turn }
+
+// share returns that of the time since its last call for which the lock was taken. It too is for the holder.
+func (m *timedMutex) share(now time.Duration) float64 {
+	share := float64(m.held) / float64(max(now-m.since, m.held, 1))
+	m.held, m.since = 0, now
+	return share
+}
 
 // readEach is read for so many questions, with other work let in between them.
 func (l *incarnation) readEach(count int, ask func(core *store.Store, i int, now timeline.Instant)) {

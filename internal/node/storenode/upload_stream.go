@@ -32,9 +32,9 @@ type uploadStream struct {
 	run  string
 	from ingest.Sender
 
-	// These are the first stage's, which keepSettlingSpares shares with the stream's reader.
+	// These are the first stage's, which keepSettlingUnread shares with the stream's reader.
 	mu       sync.Mutex
-	spares   spares
+	unneeded unneeded
 	open     map[uint32]*streamed
 	gathered uploadBatch
 	sweptAt  time.Duration
@@ -80,10 +80,10 @@ func (n *node) serveUploads(w http.ResponseWriter, r *http.Request) {
 		ingestHost: ingestHost{n}, run: run, from: senderOf(r), open: map[uint32]*streamed{},
 		toSave: make(chan uploadBatch, maxBatches), toAnswer: make(chan []*streamed, maxBatches),
 	}
-	s.spares.news = make(chan struct{}, 1)
+	s.unneeded.news = make(chan struct{}, 1)
 	conn := mtls.Accepted(r)
 	var stages sync.WaitGroup
-	stages.Go(s.keepSettlingSpares)
+	stages.Go(s.keepSettlingUnread)
 	stages.Go(s.keepSaving)
 	stages.Go(func() {
 		s.keepAnswering(func(answers []byte) {
@@ -109,9 +109,9 @@ func (n *node) serveUploads(w http.ResponseWriter, r *http.Request) {
 func (s *uploadStream) close(cause error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.readSpares(s.spares.ended)
-	s.spares.ended = nil
-	close(s.spares.news)
+	s.readAllUnread(s.unneeded.ended)
+	s.unneeded.ended = nil
+	close(s.unneeded.news)
 	for _, u := range s.open {
 		s.end(u, brokeOff(cause))
 	}
@@ -160,7 +160,7 @@ func (s *uploadStream) begin(number uint32, path string) {
 	u.intake, s.open[number] = intake, u
 	u.Reset(ingest.Request{Host: s, Channel: to.Channel, Index: to.track, Track: &intake.track, ProgressSource: to.progressSource, From: s.from, Run: s.run})
 	u.renewDeadline()
-	s.beginSpare(u)
+	s.beginUnread(u)
 }
 
 func (s *uploadStream) write(u *streamed, p []byte) {

@@ -36,6 +36,9 @@ func (f *Feeds) noteInput(of *feed, state wire.InputState, now time.Time, elapse
 	if was.Up && of.AwaitsStart() { // the encoder keeps that push, even if it has ended before any leader has heard of it
 		is.Up, is.For = true, max(is.For, was.For+elapsed)
 	}
+	if since, hasKept := of.KeptSince(); hasKept && of.AwaitsStart() {
+		is.Up, is.For = true, max(is.For, now.Sub(since))
+	}
 	if !is.Up && !was.Up && isKnown {
 		is.For = was.For + min(elapsed, 2*assignEvery)
 	}

@@ -16,7 +16,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/gatewaynode"
 	"lockstep/internal/plan/config"
-	"lockstep/test/openbug"
 )
 
 const oneFeed = `
@@ -125,8 +124,8 @@ func TestAPushThatHasEndedIsStillReportedAfterARestart(t *testing.T) {
 
 	f = newFeeds(t, folder)
 	planEvent(t, f, from, ", start_with_push: true")
-	f.assign(timeline.Now())
-	if !f.Inputs()["studio"].Up {
-		openbug.Expect(t, "push-without-a-leader-stays-in-files", "is not reported").Errorf("the push on its disk is not reported")
+	f.assign(timeline.Instant{Mono: now.Mono, Wall: now.Wall.Add(time.Minute)})
+	if said := f.Inputs()["studio"]; !said.Up || said.For < time.Minute {
+		t.Errorf("the push on its disk is reported as %+v", said)
 	}
 }

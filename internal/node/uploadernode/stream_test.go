@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -55,6 +56,14 @@ func (s *echoStore) serveStream(w http.ResponseWriter, r *http.Request) {
 		switch body := bodies[f.Number]; {
 		case body == "break always", body == "break once" && isFirst:
 			return errors.New("broken")
+		case f.Kind == uploads.End && body == "dawdle":
+			for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				_, _ = w.Write(uploads.AppendAnswer(nil, 0, http.StatusOK, "")) // as if to an upload that was given up
+				_ = control.Flush()
+			}
+			_, _ = w.Write(uploads.AppendAnswer(nil, f.Number, http.StatusOK, "at last"))
+		case f.Kind == uploads.End && len(body) > 1<<20:
+			_, _ = w.Write(uploads.AppendAnswer(nil, f.Number, http.StatusOK, "large"))
 		case body == "alone":
 			_, _ = w.Write(uploads.AppendAnswer(nil, f.Number, uploads.SendAlone, ""))
 		case f.Kind == uploads.End && body != "ignore":
@@ -172,6 +181,15 @@ func TestUploadsOfABrokenStreamAreRepeatedOnceFromTheirStart(t *testing.T) {
 	r.expect(0, "stream: ab")
 	r.begin(2)("break always", true)
 	r.expect(2, "")
+}
+
+func TestAStreamThatIsAnsweredLastsThoughItIsNotRead(t *testing.T) {
+	r := startClient(t, &echoStore{acceptsStreams: true})
+	r.begin(0)("dawdle", true)
+	time.Sleep(100 * time.Millisecond)
+	r.begin(0)(strings.Repeat("x", 8<<20), true)
+	r.expect(0, "at last")
+	r.expect(0, "large")
 }
 
 func TestASilentStreamIsReplaced(t *testing.T) {

@@ -18,10 +18,9 @@ const (
 
 // streamWriter turns parts into frames, and those into the chunks of a request's body.
 type streamWriter struct {
-	conn     *conn
-	chunk    []byte        // after beginHTTPChunk
-	patience time.Duration // the longest of any upload so far
-	err      error         // the first
+	conn  *conn
+	chunk []byte // after beginHTTPChunk
+	err   error  // the first
 }
 
 // outgoing is a part on its way to the writer.
@@ -34,7 +33,7 @@ type outgoing struct {
 // keepWriting writes what is queued, until the stream fails.
 func (s *stream) keepWriting(c *conn) error {
 	c.socket.LimitUnsent(batchSize)
-	w := streamWriter{conn: c, chunk: beginHTTPChunk(nil), patience: minTimeout}
+	w := streamWriter{conn: c, chunk: beginHTTPChunk(nil)}
 	heartbeat := time.NewTicker(uploads.HeartbeatEvery)
 	defer heartbeat.Stop()
 	var round []outgoing
@@ -89,7 +88,6 @@ func (s *stream) takeRound(round []outgoing, w *streamWriter) []outgoing {
 }
 
 func (w *streamWriter) add(o *outgoing) {
-	w.patience = max(w.patience, o.patience())
 	if o.first {
 		w.chunk = uploads.Append(w.chunk, uploads.Begin, o.number, o.part.AppendPath)
 	}
@@ -110,10 +108,10 @@ func (w *streamWriter) add(o *outgoing) {
 	}
 }
 
+// flush has no deadline. A store that is behind may open its window seldom and still answer, and sweep ends a silent stream.
 func (w *streamWriter) flush() {
 	chunk := endHTTPChunk(w.chunk, 0)
 	if len(chunk) > 0 && w.err == nil {
-		_ = w.conn.SetWriteDeadline(time.Now().Add(w.patience)) // if this fails, so does the write
 		w.err = w.conn.gather(chunk)
 	}
 	w.chunk = beginHTTPChunk(chunk[:0])

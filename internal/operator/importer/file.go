@@ -23,11 +23,6 @@ type report struct {
 	Shared   bool    `json:"shared"`  // stores at two sites have had it byte for byte, so it is no host's own version
 	Seen     uint64  `json:"seen"`    // the highest number that a node has said that it follows
 	Hearsay  bool    `json:"hearsay"` // stores that lost their disks have it only from a packager
-
-	// Only nodes of 01d3ce3 read these.
-	Edited    bool   `json:"edited,omitempty"`
-	Era       uint64 `json:"era,omitempty"`
-	Takedowns string `json:"takedowns,omitempty"`
 }
 
 // packedFile is an edition with its content.

@@ -3,12 +3,10 @@ package importer
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 
 	"github.com/klauspost/compress/s2"
-	"golang.org/x/sync/errgroup"
 
 	"lockstep/internal/control/draft"
 	"lockstep/internal/node/controlnode"
@@ -18,8 +16,6 @@ import (
 
 // adoptFirstRelease keeps the host's file for a store that last ran 87e0ef2, as 01d3ce3 would. Nodes of that release
 // obeyed their own files, so that is what was in force, and the import goes ahead only if the stores' files agree.
-//
-// It refuses while a store of that release still runs, since the two releases cannot talk to each other.
 func (k *Kept) adoptFirstRelease(ctx context.Context) error {
 	has := func(name string) bool {
 		_, err := os.Stat(filepath.Join(k.self.Data, name))
@@ -29,7 +25,7 @@ func (k *Kept) adoptFirstRelease(ctx context.Context) error {
 	if !hasRun || has("cluster-id") || has(controlnode.Folder) {
 		return nil
 	}
-	err := k.survey.refuseFirstRelease(ctx)
+	err := k.survey.refuseOlderPeers(ctx)
 	if err != nil || k.self.Role != "store" {
 		return err
 	}
@@ -59,31 +55,3 @@ func agreedPart(c *config.Cluster) []byte {
 }
 
 func digest(text []byte) string { return draft.Digest(document.Document(text)) }
-
-// refuseFirstRelease knows a store of that release by its 404. All later ones answer the question somehow.
-func (s Survey) refuseFirstRelease(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, refreshWithin)
-	defer cancel()
-	var asking errgroup.Group
-	for _, store := range s.Known.Groups()[0].AllStores() {
-		asking.Go(func() error {
-			request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+store.Address+reportPath, nil)
-			if err != nil {
-				return err
-			}
-			answer, err := s.Client(store.Name).Do(request)
-			if err != nil {
-				return nil //nolint:nilerr // a store that is down is of no release
-			}
-			defer answer.Body.Close()
-			if answer.StatusCode == http.StatusNotFound {
-				return fmt.Errorf("%s runs the release 87e0ef2, which no later one can talk to; stop every node, and then start this release; nothing was changed", store.Name)
-			}
-			if answer.StatusCode != http.StatusOK {
-				cancel() // the cluster has a control log, so no silent store need hold up the start
-			}
-			return nil
-		})
-	}
-	return asking.Wait()
-}

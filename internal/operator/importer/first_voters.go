@@ -10,7 +10,7 @@ import (
 	"lockstep/internal/protocol/voterset"
 )
 
-// standings is part of a store's status. ByChannel is nil if the store is silent, or has not been upgraded.
+// standings is part of a store's status. ByChannel is nil if the store is silent.
 type standings struct {
 	ByChannel map[string]voterset.Standing `json:"first_voters"`
 }

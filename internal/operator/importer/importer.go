@@ -1,6 +1,7 @@
-// Package importer finds what is in force in a running cluster that has no control log yet, for the log's first entry.
+// Package importer finds what is in force in a cluster of 87e0ef2 or 01d3ce3, which had no control log, for the log's first entry.
 //
-// It only reads, and only what nodes of the release 01d3ce3 answer. It never goes by a host's file, which may be old or may have
+// The nodes are all stopped, and start on this release with what each has kept. The import only reads what they then answer.
+// It never goes by a host's file, which may be old or may have
 // been refused: that only says where to begin asking. Where the nodes' answers leave a doubt it fails, and can be run again.
 package importer
 
@@ -24,7 +25,7 @@ import (
 // askWithin bounds each question to a node.
 const askWithin = 10 * time.Second
 
-// What stores of 01d3ce3 answer.
+// What stores answer until the import.
 const (
 	reportPath    = controlnode.PredecessorPrefix + "report"
 	filePath      = controlnode.PredecessorPrefix + "file"

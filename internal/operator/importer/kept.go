@@ -39,12 +39,11 @@ type keptState struct {
 	Pending *packedFile `json:"pending,omitempty"` // accepted, and not yet in force
 	Shared  bool        `json:"shared"`
 	Edits   uint64      `json:"edits,omitempty"` // how far the node has raised InUse's number by itself
-	Era     uint64      `json:"era,omitempty"`
-	OnDisk  string      `json:"on_disk"` // the digest of the host's file, which 01d3ce3 would judge again without it
+	OnDisk  string      `json:"on_disk"`         // the digest of the host's file, which 01d3ce3 would judge again without it
 }
 
-// Kept is what one node has from the release 01d3ce3. The node runs on it until the import, and answers for it as that release
-// does, except that it takes no change. It implements controlnode.Predecessor, and is safe for concurrent use.
+// Kept is what one node has from the release 01d3ce3. The node runs on it until the import, and tells the others of it.
+// It takes no change. It implements controlnode.Predecessor, and is safe for concurrent use.
 type Kept struct {
 	survey       Survey
 	self         config.Node
@@ -60,9 +59,12 @@ type Kept struct {
 func Open(ctx context.Context, s Survey, self config.Node, clusterID string, log *slog.Logger) (*Kept, error) {
 	k := &Kept{survey: s, self: self, state: keptState{Cluster: clusterID}}
 	if self.Data == "" {
-		return k, s.refuseFirstRelease(ctx)
+		return k, nil
 	}
 	_, err := os.Stat(filepath.Join(self.Data, follower.ShareFile))
+	if err == nil && shareIsOlder(self.Data, clusterID) {
+		return k, s.refuseOlderPeers(ctx)
+	}
 	if err == nil {
 		return k, nil
 	}
@@ -77,6 +79,10 @@ func Open(ctx context.Context, s Survey, self config.Node, clusterID string, log
 	}
 	if state.Cluster != clusterID || state.InUse == nil {
 		return k, k.adoptFirstRelease(ctx)
+	}
+	err = s.refuseOlderPeers(ctx)
+	if err != nil {
+		return nil, err
 	}
 	file, err := state.InUse.parse(s.dir())
 	if _, refused := errors.AsType[config.Mistakes](err); refused {
@@ -163,7 +169,7 @@ func (k *Kept) Refresh(ctx context.Context) {
 		if err != nil {
 			return // the next call tries again
 		}
-		state.InUse, state.Shared, state.Era = &fetched, theirs.Shared, theirs.Era
+		state.InUse, state.Shared = &fetched, theirs.Shared
 	default:
 		return
 	}
@@ -218,7 +224,7 @@ func (k *Kept) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case reportPath:
 		mtls.Reply(w, report{
 			InUse: state.InUse.edition, Accepted: cmp.Or(state.Pending, state.InUse).edition,
-			Shared: state.Shared, Edited: state.Edits > 0, Era: state.Era, Hearsay: state.InUse.Hearsay, Takedowns: takedowns.digest(),
+			Shared: state.Shared, Hearsay: state.InUse.Hearsay,
 		})
 	case filePath:
 		mtls.Reply(w, state.InUse)

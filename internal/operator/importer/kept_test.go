@@ -12,6 +12,7 @@ import (
 
 	"lockstep/internal/control/draft"
 	"lockstep/internal/control/state"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -87,9 +88,10 @@ func TestANodeThatCannotBeUpgradedAsItIsSaysWhatToDo(t *testing.T) {
 func TestAnUpgradedNodeFetchesWhatItMissedOnceTwoSitesAnswer(t *testing.T) {
 	newer, gone := packed(looseFile+"  - {name: third, ladder: one, external: true, start: 2100-01-01T00:00:00Z}\n", 3), config.Takedown{Channel: "first", From: 1, To: 2}
 	says := map[string]string{
-		reportPath:    string(document.Of(report{InUse: newer.edition, Accepted: newer.edition, Shared: true})),
-		filePath:      string(document.Of(newer)),
-		takedownsPath: string(document.Of(book{Decided: config.Takedowns{gone}})),
+		reportPath:                  string(document.Of(report{InUse: newer.edition, Accepted: newer.edition, Shared: true})),
+		controlnode.WithdrawalsPath: "{}",
+		filePath:                    string(document.Of(newer)),
+		takedownsPath:               string(document.Of(book{Decided: config.Takedowns{gone}})),
 	}
 	for fetches, others := range map[bool]answers{false: {"b": says}, true: {"b": says, "c": says}} {
 		k, err := upgradeStore(t, looseFile, looseFile, others)

@@ -18,14 +18,6 @@ type book struct {
 	Decided config.Takedowns `json:"decided,omitempty"`
 }
 
-// digest is as 01d3ce3 works it out, which fetches a book when that changes.
-func (b book) digest() string {
-	if len(b.Sealed)+len(b.Decided) == 0 {
-		return ""
-	}
-	return digest(fmt.Appendf(nil, "{%v %v}", b.Sealed, b.Decided))
-}
-
 // takedowns returns those that are decided. That is so once stores at two sites have sealed one, whether or not they know it.
 func (s Survey) takedowns(ctx context.Context, c *config.Cluster) (decided config.Takedowns, err error) {
 	books := askAll[*book](ctx, s, c.Stores(), takedownsPath)

@@ -17,6 +17,7 @@ import (
 	"lockstep/internal/control/raftlog"
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/takedown"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
@@ -83,7 +84,7 @@ func AwaitQuorum(ctx context.Context, cluster *config.Cluster, creds *pki.Creden
 	ctx, cancel := context.WithTimeout(ctx, quorumWithin)
 	defer cancel()
 	for !AskControl(ctx, cluster, creds).HasQuorum {
-		if !raftlog.Pause(ctx, electionWithin/20) {
+		if !timeline.Sleep(ctx, electionWithin/20) {
 			return false
 		}
 	}

@@ -31,7 +31,7 @@ type Store struct {
 }
 
 // Needs reports whether the store waits for a recovery.
-func (s Store) Needs() bool { return s.Err == nil && (s.Said.LostState || s.Said.HoldsBack) }
+func (s Store) Needs() bool { return s.Err == nil && (s.Said.LostState || s.Said.AwaitsWitness) }
 
 // LacksPlan reports whether the store has yet to start, because it has kept no plan and can get none.
 func (s Store) LacksPlan() bool {

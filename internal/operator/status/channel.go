@@ -71,7 +71,7 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 		all[i] = judgeChannel(ch, votes[ch.Name], listings[ch.Name], at)
 		all[i].weighSites(c, ch, got, links, votes[ch.Name], listings[ch.Name], held[ch.Name])
 		all[i].countHeirs(c, ch, got, held[ch.Name])
-		all[i].checkHold(ch, got, votes[ch.Name])
+		all[i].checkAbstention(ch, got, votes[ch.Name])
 		all[i].checkInput(ch, votes[ch.Name], listings[ch.Name])
 		all[i].Inputs = inputs[ch.Name]
 		all[i].explainInputs()
@@ -85,9 +85,9 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 	return all
 }
 
-// checkHold finds a channel that a recovery's hold keeps from starting. No packager calls it stalled, since it has never had an edge.
-func (c *Channel) checkHold(ch *config.Channel, got answers, votes []vote) {
-	i := slices.IndexFunc(votes, func(v vote) bool { return got.stores[v.node].said.HoldsBack })
+// checkAbstention finds a channel that a recovery's hold keeps from starting. No packager calls it stalled, since it has never had an edge.
+func (c *Channel) checkAbstention(ch *config.Channel, got answers, votes []vote) {
+	i := slices.IndexFunc(votes, func(v vote) bool { return got.stores[v.node].said.AwaitsWitness })
 	if i >= 0 && c.State == Starting && c.Live > ch.First+ch.Slots(maxTrail) {
 		c.worsen(Late, "nothing is listed yet, and %s holds slots back; `lockstep recover` says what they need", votes[i].node)
 	}

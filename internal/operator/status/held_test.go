@@ -12,7 +12,7 @@ func TestAMatchThatAHoldKeepsFromStartingIsLate(t *testing.T) {
 		cluster := cluster()
 		match, got := cluster.Channels[0], healthy(cluster)
 		match.First = match.SlotAt(now.Add(start))
-		got.stores["b-1"].said.HoldsBack = true
+		got.stores["b-1"].said.AwaitsWitness = true
 		for _, p := range got.packagers {
 			p.said.Channels[0] = packager.ChannelStatus{Name: match.Name}
 		}

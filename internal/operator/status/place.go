@@ -51,7 +51,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, control Contro
 			node.worsen(Down, "%v", a.err)
 		case a.said.Disk.VotesFailure != "":
 			node.worsen(Degraded, "cannot write its votes: %s", a.said.Disk.VotesFailure)
-		case a.said.HoldsBack:
+		case a.said.AwaitsWitness:
 			node.worsen(Degraded, "older slots are undecided, and recordings wait for them; `lockstep recover` says what they need")
 		case len(a.said.AwaitsHandover) > 0:
 			node.worsen(Degraded, "is taking over channels, and waits for %s", strings.Join(a.said.AwaitsHandover, " and "))

@@ -49,7 +49,7 @@ func linksOf(got answers) links {
 
 // weighSites works out each site's standing, and from those whether the channel is paused.
 func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got answers, links links, votes []vote, listings []listing, held holdings.Channel) {
-	if c.ended && !slices.ContainsFunc(votes, func(v vote) bool { return v.Archived < v.Top }) && held.SparesAnySite() {
+	if c.ended && !slices.ContainsFunc(votes, func(v vote) bool { return v.Archived < v.Top }) && held.SurvivesAnySite() {
 		return
 	}
 	for site := range outcome.Site(outcome.Sites) {
@@ -111,7 +111,7 @@ func standingOf(v vote, ch *config.Channel, got answers) standing {
 
 // without returns the two other sites.
 func (all *standings) without(site outcome.Site) (a, b standing, linked bool) {
-	i, j := (site+1)%outcome.Sites, (site+2)%outcome.Sites
+	i, j := site.Others()
 	return all[i], all[j], all[i].hears.Has(j) && all[j].hears.Has(i)
 }
 

@@ -59,9 +59,9 @@ func (n *Node) checkArchive(region string, a archive.Status) {
 		n.worsen(Degraded, "deletes no recordings; check the plan's retentions and holds, and run `lockstep control confirm`")
 	case a.ExpiryWaits:
 		n.worsen(Degraded, "its archive is growing, because expiry waits for the control log")
-	case !a.SparedUntil.IsZero() && a.Retention.Keeps != 0:
+	case !a.ReprievedUntil.IsZero() && a.Retention.Keeps != 0:
 		n.worsen(Degraded, "found recordings that the catalog did not know, and will delete those older than %v from %s; change that, or run `lockstep archive confirm --retention --region %s`",
-			a.Retention.Keeps, a.SparedUntil.Format(time.RFC3339), region)
+			a.Retention.Keeps, a.ReprievedUntil.Format(time.RFC3339), region)
 	}
 	if a.KeptFor != "" {
 		n.worsen(Degraded, "its archive is growing, because it keeps expired recordings until %s has them; get that region archiving, or take it out of the cluster file", a.KeptFor)

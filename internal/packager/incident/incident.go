@@ -107,12 +107,12 @@ func (g *Incident) takes(next *Incident, together time.Duration) bool {
 		return true
 	}
 	isNew := func(name string) bool { return !slices.Contains(g.Names, name) }
-	return next.From.Before(g.To) && g.isNewWitness(next) && !slices.ContainsFunc(next.Names, isNew)
+	return next.From.Before(g.To) && g.isNewReporter(next) && !slices.ContainsFunc(next.Names, isNew)
 }
 
-// isNewWitness reports whether next is from a packager that has not told of this incident. One that
+// isNewReporter reports whether next is from a packager that has not told of this incident. One that
 // started in the middle of it knows only the end.
-func (g *Incident) isNewWitness(next *Incident) bool {
+func (g *Incident) isNewReporter(next *Incident) bool {
 	for packager := range next.Firsts {
 		if _, told := g.Firsts[packager]; !told {
 			return true

@@ -88,22 +88,13 @@ func (l Listing) Cutting(track int, name CutName) (c Cutting, listed bool) {
 	for n := first; n <= last; n++ {
 		row, _ := s.rowOf(n)
 		choice := row.Tracks[track]
-		if !isText && !s.playsUnder(track, choice.Init, c.Format) {
+		isPastKey := name.To != 0 && !s.sharesKey(track, row, like) // only a break's Period in DASH keeps one through a rotation
+		if isPastKey || !isText && !s.playsUnder(track, choice.Init, c.Format) {
 			choice = outcome.Choice{}
 		}
 		c.Choices = append(c.Choices, choice)
 	}
 	return c, listed
-}
-
-// Joins reports whether a playlist joins segment n to the slot before from a decode time on, and so has it under that slot's key.
-// The listing is of the slots that were decided, from up to LookBack segments before it.
-func (l Listing) Joins(track int, n timeline.Slot, from int64) bool {
-	if l.Channel.HasParts() {
-		l.Stored, l.Channel, l.Rows = &Parts{l.Channel, l.Rows}, l.Channel.Joined(), nil
-	}
-	s := l.splitter()
-	return s.startsEarly(track, n) && s.start(track, n) <= from
 }
 
 // isBoundary reports whether one of slot n's pieces starts or ends at a decode time.

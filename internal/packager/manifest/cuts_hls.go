@@ -17,8 +17,8 @@ import (
 //	segments   | n        | n+1                    |
 //
 // Segment n is listed as soon as its splice is decided, and nothing later may change it. So segment n+1 is listed under the tail's map,
-// and slot n+1 is made to suit that, with the slate for any gap. If its format rules that out, the tail is a segment by itself, and
-// the whole slot takes its place.
+// and slot n+1 is made to suit that, with the slate for any gap. If its format or its key rules that out, the tail is a segment by itself,
+// and the whole slot takes its place.
 
 // LookBack is how many slots before a segment settle where it starts.
 const LookBack = 2
@@ -104,7 +104,7 @@ func (s *splitter) tailOn(track int, n timeline.Slot) *piece {
 // start returns the decode time with which segment n starts on a track.
 func (s *splitter) start(track int, n timeline.Slot) int64 {
 	g := &s.Channel.Tracks[track].Grid
-	if s.tailOn(track, n-2) != nil && s.changesFormat(track, n-1) {
+	if s.joinsNext(track, n-1) {
 		return g.Name(n - 1)
 	}
 	if tail := s.tailOn(track, n-1); tail != nil {
@@ -113,12 +113,22 @@ func (s *splitter) start(track int, n timeline.Slot) int64 {
 	return g.Name(n)
 }
 
-// changesFormat reports whether slot n has a map of its own, and cannot play under that of the slot before.
-func (s *splitter) changesFormat(track int, n timeline.Slot) bool {
+// joinsNext reports whether a tail by itself has taken slot n's number, so that the whole slot opens the next segment.
+func (s *splitter) joinsNext(track int, n timeline.Slot) bool {
+	return s.tailOn(track, n-1) != nil && s.changesMap(track, n)
+}
+
+// changesMap reports whether slot n has a map of its own, and cannot play under that of the slot before.
+func (s *splitter) changesMap(track int, n timeline.Slot) bool {
 	before, _ := s.firstRow(n - 1)
 	row, known := s.firstRow(n)
 	return known && s.Channel.Tracks[track].Kind != config.Text && s.hasMap(track, row) &&
-		!s.playsUnder(track, formatOf(row.Tracks[track]), formatOf(before.Tracks[track]))
+		(!s.playsUnder(track, formatOf(row.Tracks[track]), formatOf(before.Tracks[track])) || !s.sharesKey(track, row, before))
+}
+
+// sharesKey reports whether two rows give a track the same key, or none.
+func (l *Listing) sharesKey(track int, a, b outcome.Row) bool {
+	return mapping{key: l.key(track, a)}.equal(mapping{key: l.key(track, b)})
 }
 
 // hasMap reports whether a row gives a track a format, and any key that it needs.
@@ -164,7 +174,7 @@ func (s *splitter) showsSlate(n timeline.Slot) bool {
 
 // isMisfit reports whether slot n must share a segment with the slot before, under whose map it cannot play. The slate replaces it.
 func (s *splitter) isMisfit(track int, n timeline.Slot) bool {
-	return s.tailOn(track, n-2) != nil && s.changesFormat(track, n-1) && s.changesFormat(track, n) && s.tailOn(track, n-1) == nil
+	return s.joinsNext(track, n-1) && s.changesMap(track, n) && s.tailOn(track, n-1) == nil
 }
 
 // withMisfitsLost returns rows in which those are gaps, so that they are flagged. A format changes only at a row's start.
@@ -211,7 +221,7 @@ func (w *breakTags) cutRanges(s *splitter, n timeline.Slot) {
 }
 
 // openingMarkers is markers for the start of segment n. It comes before any of the segment's parts.
-func (w *breakTags) openingMarkers(s *splitter, n timeline.Slot) {
+func (w *breakTags) openingMarkers(s *splitter, track int, n timeline.Slot) {
 	running, starts := s.runningAt(n), s.Channel.Segment.Times(n)
 	before := s.runningAt(n - 1)
 	if _, known := s.firstRow(n - 1); !known && running != nil && running.Opens < starts {
@@ -219,6 +229,13 @@ func (w *breakTags) openingMarkers(s *splitter, n timeline.Slot) {
 	}
 	if tail := s.tail(n - 1); tail != nil {
 		running, starts = tail.outermost(), tail.at
+	} else if s.joinsNext(track, n-1) {
+		if _, known := s.firstRow(n); !known { // a recording ends here, and says nothing of the break's end
+			running = before
+		}
+		if sameBreak(before, running) {
+			starts = s.Channel.Segment.Times(n - 1)
+		}
 	}
 	if sameBreak(before, running) {
 		w.mark(starts, nil, running, nil)

@@ -14,6 +14,8 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/presentation"
+	"lockstep/test/openbug"
 )
 
 // scheduled lists some slots of 2 s, at 50 and 25 frames a second, with what stores decide of some fired breaks. Times are in milliseconds.
@@ -152,4 +154,130 @@ func FuzzParseCutName(f *testing.F) {
 			t.Errorf("%q is a second name of %q", text, spelt)
 		}
 	})
+}
+
+var periodsOwnFolder = regexp.MustCompile(`(?s)<Representation id="720p".*?media="[^/]*/([^$]*)\$Time.*?<S t="(\d+)"`)
+
+// The break's first segment is blacked out and has lost its second part. Only the live window has the parts, so no name may depend on them.
+func TestALiveMPDListsOnlyCutsThatCanBeMadeWithoutItsParts(t *testing.T) {
+	whole := channel(timeline.NewRatio(2, 1), timeline.NewRatio(50, 1), timeline.Ratio{})
+	ch, _ := whole.InParts(timeline.NewRatio(1, 2))
+	parts := history{ch, make([]int, 12)}.whole(Live)
+	for i, row := range parts.Rows {
+		for track := range row.Tracks {
+			digest := outcome.DigestOf(parts.Inits[outcome.InitName{Track: track}])
+			parts.Inits[outcome.InitName{Track: track, Digest: digest}] = parts.Inits[outcome.InitName{Track: track}]
+			if row.Tracks[track].Init = digest; i == 5 {
+				row.Tracks[track].Value = outcome.Value{}
+			}
+		}
+		if nameRecord(parts.Inits, row, presentation.Record{Blackouts: []config.Blackout{{}}}); i >= 4 {
+			row.Tracks[ch.Lead()].Cues = cue.Pack([]cue.Break{{Start: 2 * time.Second, Opens: 2 * time.Second}})
+		}
+	}
+	l := Listing{Channel: whole, Inits: parts.Inits, Rows: Join(ch, parts.Rows), Breaks: config.Breaks{Split: true}}
+	live := l
+	live.Parts = &Parts{ch, parts.Rows}
+	cuts := 0
+	for _, found := range periodsOwnFolder.FindAllStringSubmatch(string(MPD(live)), -1) {
+		if text, isCut := strings.CutPrefix(found[1]+found[2], CutFolder); isCut {
+			name, _ := ParseCutName([]byte(text))
+			if _, listed := l.Cutting(0, name); !listed {
+				t.Errorf("%s is listed, and would answer 404", text)
+			}
+			cuts++
+		}
+	}
+	if cuts == 0 {
+		t.Error("the break has no Period")
+	}
+}
+
+// The splice is at 2.8 s, in the second part of its segment.
+func TestASpliceInAnotherEncodersPartStartsItsPeriod(t *testing.T) {
+	late := openbug.Expect(t, "splice-in-another-encoders-part", "under another init segment")
+	whole := channel(timeline.NewRatio(2, 1), timeline.NewRatio(50, 1), timeline.Ratio{})
+	ch, _ := whole.InParts(timeline.NewRatio(1, 2))
+	const splice = 2800 * time.Millisecond
+	startsWith := func(init outcome.Digest) string {
+		parts := history{ch, make([]int, 8)}.whole(Live)
+		for _, row := range parts.Rows[5:] {
+			row.Tracks[ch.Lead()].Cues = cue.Pack([]cue.Break{{Start: splice, Opens: splice}})
+		}
+		for track := range 2 {
+			g, spliced := &ch.Tracks[track].Grid, &parts.Rows[5].Tracks[track]
+			spliced.Init, spliced.Keyframes = init, outcome.KeyframesAt(cue.FrameAt(g, splice)-g.FirstFrame(5))
+		}
+		return periodStarts(Listing{Channel: whole, Inits: parts.Inits, Rows: Join(ch, parts.Rows), Breaks: config.Breaks{Split: true}})
+	}
+	const want = "0, 2.8 break"
+	if got := startsWith(outcome.Digest{}); got != want {
+		t.Fatalf("Periods start at %s", got)
+	}
+	if got := startsWith(outcome.Digest{1}); got != want {
+		late.Errorf("under another init segment, Periods start at %s", got)
+	}
+}
+
+// The break runs from 2.8 s to 9 s, and the pictures' format changes at 4 s. So the slot from 4 s opens the segment that has the next one's number.
+func TestASlotThatJoinsTheNextHasTheTagsOfItsOwnStart(t *testing.T) {
+	listing := func(form Form, slots int64) Listing {
+		l := scheduled(form, slots, config.Breaks{Split: true}, [3]time.Duration{2800, 9000})
+		l.Rows[1].Tracks[0].Keyframes, l.Rows[1].Tracks[1].Keyframes = outcome.KeyframesAt(40), outcome.KeyframesAt(20)
+		g := &l.Channel.Tracks[0].Grid
+		init, _ := cmaf.Canonical(l.Inits[outcome.InitName{Track: 0}], g.Timescale, 2*g.FrameTicks)
+		l.Inits[outcome.InitName{Track: 0, Digest: outcome.DigestOf(init)}] = init
+		for _, row := range l.Rows[2:] {
+			row.Tracks[0].Init = outcome.DigestOf(init)
+		}
+		return l
+	}
+	live := listing(Live, 4)
+	if got := lengthsAndTags(live); got != "2 0.8 OUT 1.2 4" {
+		t.Fatalf("live has %s", got)
+	}
+	if playlist := string(Media(live, 0, false)); !strings.Contains(playlist, "ElapsedTime=1.200,") {
+		t.Errorf("the segment from 4 s counts from another moment:\n%s", playlist)
+	}
+	if got := lengthsAndTags(listing(Recording, 3)); got != "2 0.8 OUT 1.2 2" {
+		t.Errorf("a recording that stops at 6 s ends the break: %s", got)
+	}
+}
+
+// The break runs from 2.8 s to 5.2 s, and the pictures' format changes at 4 s. So it ends in the third part of a slot that joins the next.
+func TestAnOpenSegmentKeepsItsTagIfABreakEndsInItsJoinedSlot(t *testing.T) {
+	rewritten := openbug.Expect(t, "joined-slots-tag-changes", "the open segment had")
+	whole := channel(timeline.NewRatio(2, 1), timeline.NewRatio(50, 1), timeline.Ratio{})
+	ch, _ := whole.InParts(timeline.NewRatio(1, 2))
+	const opens, closes = 2800 * time.Millisecond, 5200 * time.Millisecond
+	parts := history{ch, make([]int, 11)}.whole(Live)
+	for _, row := range parts.Rows[5:] {
+		row.Tracks[ch.Lead()].Cues = cue.Pack([]cue.Break{{Start: opens, Opens: opens}})
+	}
+	parts.Rows[10].Tracks[ch.Lead()].Cues = cue.Pack([]cue.Break{{Start: opens, Opens: opens, Closes: closes}})
+	for track := range 2 {
+		for n, splice := range map[timeline.Slot]time.Duration{5: opens, 10: closes} {
+			g := &ch.Tracks[track].Grid
+			parts.Rows[n].Tracks[track].Keyframes = outcome.KeyframesAt(cue.FrameAt(g, splice) - g.FirstFrame(n))
+		}
+	}
+	g := &ch.Tracks[0].Grid
+	init, _ := cmaf.Canonical(parts.Inits[outcome.InitName{Track: 0}], g.Timescale, 2*g.FrameTicks)
+	parts.Inits[outcome.InitName{Track: 0, Digest: outcome.DigestOf(init)}] = init
+	for _, row := range parts.Rows[8:] {
+		row.Tracks[0].Init = outcome.DigestOf(init)
+	}
+	tagAfter := func(count int) string {
+		listed := &Parts{ch, parts.Rows[:count]}
+		l := Listing{Channel: whole, Inits: parts.Inits, Rows: Join(ch, parts.Rows[:8]), Breaks: config.Breaks{Split: true}, Parts: listed, Stored: listed}
+		_, open, _ := strings.Cut(string(Media(l, 0, false)), "#EXTINF:1.2")
+		return regexp.MustCompile(`CUE-.*`).FindString(open)
+	}
+	before, after := tagAfter(10), tagAfter(11)
+	if before != "CUE-OUT-CONT:ElapsedTime=1.200" {
+		t.Fatalf("the joined slot opens with %q", before)
+	}
+	if after != before {
+		rewritten.Errorf("the open segment had %s, and now has %s", before, after)
+	}
 }

@@ -73,7 +73,7 @@ func Media(l Listing, track int, skip bool) []byte {
 		t.segmentDate(ch, g, starts, delay)
 		if split != nil {
 			breaks.cutRanges(split, n)
-			breaks.openingMarkers(split, n)
+			breaks.openingMarkers(split, track, n)
 		}
 		switch {
 		case l.Parts != nil && split.isCut(track, n):

@@ -102,6 +102,7 @@ func MPD(l Listing) []byte {
 // shownPeriods returns the listing's Periods, each with its row as the output shows it, and what has cut them if it splits.
 func (l *Listing) shownPeriods() ([]period, *splitter) {
 	if l.Split {
+		l.Parts = nil // cuts are made from segments' rows alone, and a Period outlasts the window that has its parts
 		split := l.splitter()
 		return split.periods(), split
 	}

@@ -6,7 +6,7 @@ import (
 	"lockstep/internal/outcome"
 )
 
-// What 1de96a6f may have published is rendered as that release did, so that packagers agree while they are upgraded, and a recording
+// What 1de96a6f may have published is rendered as that release did, so that a recording
 // stays as it was. What concerns a segment or a Period goes by its own presentation record, and all else by Corrected.
 
 // Corrected reports whether any of some rows was decided after the version gate had opened to outcome.Corrected.

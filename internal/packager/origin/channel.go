@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	staleSegments = 2 // how long a request waits for freshness
-	holdTargets   = 3 // target durations that it waits for a slot, as HLS has it for a blocking reload
+	staleSegments   = 2 // how long a request waits for freshness
+	patienceTargets = 3 // target durations that it waits for a slot, as HLS has it for a blocking reload
 
 	// A request may wait for a slot this far past the edge.
 	reloadReach  = 2
@@ -38,6 +38,7 @@ type channel struct {
 	origin            *Origin
 	name              string
 	segment, patience time.Duration
+	planned           *config.Channel // at the last change of plan; under the roster's lock
 
 	state        atomic.Pointer[state]
 	due          atomic.Int64 // when to review the waiters without news, by timeline.Mono; 0 if there are none
@@ -242,8 +243,8 @@ func (c *channel) isPast(s *state, n timeline.Slot) bool {
 	return n < min(s.Channel.End, s.Channel.SlotAt(now.Add(-max(historyAfter, lateness))))
 }
 
-// hold parks a request that was not ready in state s.
-func (c *channel) hold(s *state, q *request, later web.Replier) web.Response {
+// park parks a request that was not ready in state s.
+func (c *channel) park(s *state, q *request, later web.Replier) web.Response {
 	o := c.origin
 	if o.Stats.Held.Load() >= maxHeld {
 		return o.shed(later)

@@ -66,7 +66,7 @@ func (c *channel) serveKeys(s *state, path []byte, r *web.Request, later web.Rep
 	}
 	q := request{kind: keyFile, keys: &keyRequest{bytes.Clone(path), r.Body}, output: new(output), arrived: r.Arrived, impatient: r.Patience > 0}
 	if c.standing(s, &q) != ready {
-		return c.hold(s, &q, later)
+		return c.park(s, &q, later)
 	}
 	return c.keyFile(s, q.keys, later)
 }
@@ -98,8 +98,8 @@ func (c *channel) wrappingKey(s *state) *wrapping.Key {
 func (c *channel) checkRecorded(ctx context.Context, s *state, source *wrapping.Key) error {
 	ch := s.Channel
 	slots := []timeline.Slot{min(s.Edge, ch.End-1), ch.First, ch.End - 1}
-	for _, hold := range ch.Holds {
-		slots = append(slots, ch.SlotAt(hold.From))
+	for _, park := range ch.Holds {
+		slots = append(slots, ch.SlotAt(park.From))
 	}
 	for _, n := range slots {
 		if n < ch.First || n > ch.SlotAt(s.clock(c.origin.options.Now)) {

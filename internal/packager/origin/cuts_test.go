@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -145,34 +147,6 @@ func TestThePicturesAfterASpliceAreListedWithinThreeSegments(t *testing.T) {
 	})
 }
 
-func TestAKeyOpensNoSlotPastItsRotation(t *testing.T) {
-	for _, hasSplice := range []bool{false, true} {
-		simulateProtected(t, nil, func(r *protectedRig) {
-			last, g, records := r.rotation-1, &r.ch.Tracks[0].Grid, r.leadNames
-			opens, verdict := r.edge, testing.TB(r.T)
-			if hasSplice {
-				opens, verdict = last, openbug.Expect(r.T, "splice-shares-a-segment", "under the earlier key")
-			}
-			splice := r.splitAt(opens)
-			r.changePictures(func(n timeline.Slot) bool { return n < r.rotation }, func(c *outcome.Choice) { c.Names = records(last) })
-			r.changePictures(func(n timeline.Slot) bool { return n >= r.rotation }, func(c *outcome.Choice) { c.Names = records(r.rotation) })
-			r.publish(0, lease)
-			for name, isListed := range map[string]bool{
-				fmt.Sprint(splice, "-", g.Name(last+2)):                    hasSplice,
-				fmt.Sprint(g.Name(last), "-", g.Name(last+2)):              false,
-				fmt.Sprint(last, "/", g.Name(last+1), "-", g.Name(last+2)): hasSplice, // as a part would be
-			} {
-				asked := r.get(uk("/live/news/360p/cut/" + name + ".m4s"))
-				if r.pass(200 * time.Millisecond); !isListed {
-					asked.is(http.StatusNotFound)
-				} else if asked.response.Load().Status == http.StatusOK {
-					verdict.Errorf("%s has the next period's first slot under the earlier key", name)
-				}
-			}
-		})
-	}
-}
-
 func TestABreakKeepsItsPeriodLongAfterItsStartHasLeftTheWindow(t *testing.T) {
 	simulate(t, func(r *rig) {
 		opens := r.edge - 400
@@ -254,4 +228,61 @@ func TestASplitOutputNeedsNoSlotBeforeTheLiveWindow(t *testing.T) {
 			})
 		})
 	}
+}
+
+// splitBeforeRotation is splitAt for a slot some way before the one that has new keys.
+func (r *protectedRig) splitBeforeRotation(slots timeline.Slot) (splice int64) {
+	records := r.leadNames
+	splice = r.splitAt(r.rotation - slots)
+	r.changePictures(func(n timeline.Slot) bool { return n < r.rotation }, func(c *outcome.Choice) { c.Names = records(r.rotation - 1) })
+	r.changePictures(func(n timeline.Slot) bool { return n >= r.rotation }, func(c *outcome.Choice) { c.Names = records(r.rotation) })
+	return splice
+}
+
+// hasUnder reports whether a name on the output that splits is served with the end of slot n, under the key of another slot.
+func (r *protectedRig) hasUnder(name string, n, keyOf timeline.Slot) bool {
+	asked := r.get(uk("/live/news/360p/cut/" + name + ".m4s"))
+	r.pass(200 * time.Millisecond)
+	samples := must(cmaf.Samples(r.encrypted(n, keyOf), cmaf.Init{TrackID: 1}))
+	return bytes.Contains(asked.is(http.StatusOK).Body, slices.Concat(samples[len(samples)-2].Data, samples[len(samples)-1].Data))
+}
+
+func TestAKeyOpensNoSlotPastItsRotation(t *testing.T) {
+	for _, spliceBefore := range []timeline.Slot{1, 2, 5} {
+		simulateProtected(t, nil, func(r *protectedRig) {
+			last, g := r.rotation-1, &r.ch.Tracks[0].Grid
+			splice := r.splitBeforeRotation(spliceBefore)
+			r.inHDR(func(n timeline.Slot) bool { return spliceBefore == 2 && n >= last }) // so that it must share a segment with the next
+			r.publish(0, lease)
+			names := []string{fmt.Sprint(g.Name(last), "-", g.Name(last+2)), fmt.Sprint(last, "/", g.Name(last+1), "-", g.Name(last+2))}
+			switch spliceBefore {
+			case 1:
+				names = append(names, fmt.Sprint(splice, "-", g.Name(last+2)))
+			case 2:
+				r.get(uk(playlist)).has(names[0], fmt.Sprint(`ID="slate-`, r.rotation))
+			}
+			for _, name := range names {
+				if r.hasUnder(name, r.rotation, last) {
+					t.Errorf("%s has the next period's first slot under the earlier key", name)
+				}
+			}
+		})
+	}
+}
+
+func TestATailBeforeARotationIsASegmentByItself(t *testing.T) {
+	simulateProtected(t, nil, func(r *protectedRig) {
+		n, g := r.rotation, &r.ch.Tracks[0].Grid
+		tail, rest := fmt.Sprint(r.splitBeforeRotation(1), "-", g.Name(n)), fmt.Sprint(g.Name(n), "-", g.Name(n+2))
+		r.publish(0, lease)
+		listed := r.get(uk(playlist))
+		listed.has(tail, rest)
+		_, between, _ := strings.Cut(string(listed.is(http.StatusOK).Body), tail)
+		if between, _, _ = strings.Cut(between, rest); !strings.Contains(between, fmt.Sprintf("%x.key", r.key(0, n).ID)) || strings.Contains(between, "slate") {
+			t.Errorf("between the two is\n%s", between)
+		}
+		if !r.hasUnder(tail, n-1, n-1) || !r.hasUnder(rest, n, n) || !r.hasUnder(rest, n+1, n) {
+			t.Error("some slot is not served under its own key")
+		}
+	})
 }

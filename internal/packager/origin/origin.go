@@ -184,7 +184,7 @@ func (o *Origin) serveIn(out *output, path []byte, r *web.Request, later web.Rep
 		return filteredOut
 	}
 	if c.standing(s, &q) != ready {
-		return c.hold(s, &q, later)
+		return c.park(s, &q, later)
 	}
 	return contained(func() web.Response { return c.answer(s, &q, later) })
 }

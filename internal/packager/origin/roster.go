@@ -50,7 +50,7 @@ func (o *Origin) channel(name []byte) *channel {
 
 func (o *Origin) newChannel(ch *config.Channel) *channel {
 	c := &channel{origin: o, name: ch.Name, segment: ch.SegmentDuration(), thumbnails: o.past.thumbnailJobs()}
-	c.patience = holdTargets * time.Duration(ch.TargetDuration()) * time.Second
+	c.patience = patienceTargets * time.Duration(ch.TargetDuration()) * time.Second
 	c.publish(packager.NoView(ch))
 	return c
 }
@@ -67,15 +67,15 @@ func (o *Origin) carryOver(cluster *config.Cluster) {
 			ch := cluster.Channel(name)
 			switch {
 			case ch == nil:
-			case sameNodes && c.isShownAs(ch):
-				after[name] = c
+			case sameNodes && (ch == c.planned || c.isShownAs(ch)):
+				after[name], c.planned = c, ch
 			case c.continuesAs(ch):
 				view := packager.NoView(ch)
 				if last := c.state.Load().given(); last.Role != packager.Unfollowed {
 					view = last.Under(ch.EndingAt(last.Channel.End))
 				}
 				c.publish(view)
-				after[name] = c
+				after[name], c.planned = c, ch
 			}
 		}
 		r.parts[i].Store(&after)

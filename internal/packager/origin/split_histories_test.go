@@ -16,6 +16,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
+	"lockstep/internal/protocol/presentation"
 )
 
 // storyBreaks is a story's ad breaks. Some follow one another at once, return early or are called off, and encoders miss some splices.
@@ -168,6 +169,15 @@ func (s *story) hasSplice(n timeline.Slot) bool {
 	})
 }
 
+// rotates reports whether a track has another key in segment n than in the one before.
+func (s *story) rotates(track *config.Track, n timeline.Slot) bool {
+	keyIn := func(n timeline.Slot) *presentation.Key {
+		return s.recordOf(s.rows(s.ch.Slots(n), s.ch.Slots(n)+1)[0]).Key(track)
+	}
+	was, is := keyIn(n-1), keyIn(n)
+	return was != nil && is != nil && was.ID != is.ID
+}
+
 // checkSplitPlaylist is checkSplitMPD for HLS.
 func (s *story) checkSplitPlaylist(folder, query string, from timeline.Slot, track *config.Track) (exact int) {
 	folder += track.Name + "/"
@@ -181,7 +191,8 @@ func (s *story) checkSplitPlaylist(folder, query string, from timeline.Slot, tra
 		if n++; start != at || seconds >= 4.5 || (float64(end-start)/float64(track.Grid.Timescale)-seconds)*1e5 > 1 || end > track.Grid.Name(n) {
 			s.Fatalf("%s has the ticks [%d, %d), and is listed from %d for %v s", folder+entry[4], start, end, at, seconds)
 		}
-		if start < track.Grid.Name(n-1) && !s.hasSplice(n-2) {
+		followsLoneTail := func() bool { return start == track.Grid.Name(n-2) && s.hasSplice(n-3) && s.rotates(track, n-2) }
+		if start < track.Grid.Name(n-1) && !s.hasSplice(n-2) && !followsLoneTail() {
 			s.Fatalf("%s starts before its slot, and the slot before has no splice", folder+entry[4])
 		}
 		isSplice := func(splice time.Duration) bool {

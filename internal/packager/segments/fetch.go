@@ -50,7 +50,8 @@ func (s *Cache) fetch(ctx context.Context, d Decided, how terms) (body []byte, f
 		owners = s.sources.Owners(d.Ref)
 	}
 	holders := s.holdersOf(d, how.priority)
-	if how.priority == wire.Live && len(owners) == 0 && choice.Size <= maxBundled && !how.alone {
+	mayBundle := how.priority == wire.Live && choice.Size <= maxBundled && !how.alone
+	if mayBundle && len(owners) == 0 {
 		var bodies [][]byte
 		bodies, holders = s.fetchBundled(ctx, []Decided{d}, holders)
 		if bodies != nil {
@@ -116,7 +117,7 @@ func (r *race) run(ctx context.Context, owners, holders []Holder) ([][]byte, err
 		Silent: patience * silent, Slow: patience * slow, Try: r.get,
 		Next: func() (next route, ok bool) {
 			// An old slot is probably archived, so one letdown is reason enough. A live one seldom is.
-			if r.doubt != nil && (r.low() && asked > 0 || len(r.routes) == 0) {
+			if wasLetDown := r.low() && asked > 0 || len(r.routes) == 0; wasLetDown && r.doubt != nil {
 				r.doubt()
 			}
 			if len(r.routes) == 0 {

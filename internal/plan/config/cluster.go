@@ -41,7 +41,6 @@ type Cluster struct {
 	// Edition is the number under which this node knows the file's plan, which orders plans. It is no part of the file.
 	Edition uint64
 	// Inherited says that the plan is the file that was in force before an upgrade, and that the control log has yet to begin.
-	// Nodes of the release before may then still be running.
 	Inherited bool
 	// Gate is no part of the file either.
 	Gate Gate

@@ -10,7 +10,7 @@ func GateAt(v outcome.Version) Gate {
 	if v >= outcome.Newest {
 		return Gate{}
 	}
-	return Gate{max(v, outcome.Presented)} // the first version with a control log
+	return Gate{max(v, outcome.OldestPeer)}
 }
 
 // Version returns the newest that may be written.

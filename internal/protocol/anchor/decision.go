@@ -71,7 +71,7 @@ func (d *Decision) code(c *codec.Coder) {
 func (d *Decision) addAnchor(input Input, next Anchor) {
 	kept := slices.DeleteFunc(slices.Clone(d.Anchors[input]), func(a Anchor) bool { return a.From >= next.From })
 	if len(kept) > 0 {
-		kept[len(kept)-1].Until = next.From
+		kept[len(kept)-1].Until = min(kept[len(kept)-1].Until, next.From)
 	}
 	next.Until = config.Forever
 	d.Anchors[input] = newest(append(kept, next), MaxAnchors)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 )
 
 // patienceForSite is how many times the usual drift is borne while a site is out of touch.
@@ -17,11 +18,7 @@ func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *S
 	now, last, placed := v.channelTime(s), next.lastAnchor(i), words.that(Placed)
 	drift, limit := borneOut(v.leads(s), next.Lead), maxDrift
 	if i != v.active(s) {
-		var leads []time.Duration
-		for _, word := range placed {
-			leads = append(leads, -word.Delay)
-		}
-		drift, limit = borneOut(leads, 0), maxStep
+		drift, limit = placed.lead(), maxStep
 	} else if drift > 0 {
 		limit = next.mostAhead(i, s)
 	}
@@ -42,8 +39,20 @@ func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *S
 		last.Offset = onGrid(advanced(last.Offset, -clamped(drift, maxStep)), placed[0].Shown, s)
 	}
 	last.From = s.segmentFrom(max(now, words.reached()) + notice)
+	if slices.ContainsFunc(s.Channel.Blackouts, func(b config.Blackout) bool { return b.To == last.From }) {
+		last.From += s.Channel.Slots(1) // or proposeLeavingOut would leave that segment out
+	}
 	next.addAnchor(i, last)
 	return true
+}
+
+// lead returns how far an input that is placed at these sites is ahead of the channel's time.
+func (all sightings) lead() time.Duration {
+	var leads []time.Duration
+	for _, word := range all {
+		leads = append(leads, -word.Delay)
+	}
+	return borneOut(leads, 0)
 }
 
 // withKeyframesOff returns the sites of a channel that copies its pictures at which an anchor no longer starts segments with keyframes.

@@ -56,6 +56,10 @@ type Answer struct {
 	Waits [Inputs]bool
 	// Alone says that neither other voter is in touch. It is said only of a channel that is pushed.
 	Alone bool
+	// Replaced has the anchors of the pushes that each input's Join lists.
+	Replaced [Inputs][]Anchor
+	// Missed is how many of those pushes, from the oldest, another site may have aired by anchors that this one never had.
+	Missed [Inputs]int64
 }
 
 // Placement is the part of an Answer about one input.
@@ -116,12 +120,19 @@ func (a *Answer) Code(c *codec.Coder) {
 		p.Selection.code(c)
 	}
 	a.Switches.code(c)
-	if c.Later() && (c.Reading() || a.Waits != [Inputs]bool{} || a.Alone) {
+	hasReplaced := c.Reading() || len(a.Replaced[Primary])+len(a.Replaced[Backup]) > 0 || a.Missed != [Inputs]int64{}
+	if c.Later() && (hasReplaced || a.Alone || a.Waits != [Inputs]bool{}) {
 		for i := range a.Waits {
 			codec.Bool(c, &a.Waits[i])
 		}
-		if a.Alone || c.Reading() && c.More() {
-			codec.Bool(c, &a.Alone)
+	}
+	if c.Later() && (hasReplaced || a.Alone) {
+		codec.Bool(c, &a.Alone)
+	}
+	if c.Later() && hasReplaced {
+		for i := range a.Replaced {
+			codeAnchors(c, &a.Replaced[i])
+			codec.Int(c, &a.Missed[i])
 		}
 	}
 }

@@ -28,7 +28,7 @@ func (v *Voter) proposeSwitch(next *Decision, words [Inputs]sightings, s *Scene)
 		failOver(present)
 	case isWorse(coming, words, s):
 		next.addSwitch(Switch{soon, coming.Other()})
-	case coming == Backup && hasRecovered(words, hold(before, now, s)):
+	case coming == Backup && hasRecovered(words, probation(before, now, s)):
 		next.addSwitch(Switch{soon, Primary})
 	}
 	return !slices.Equal(before, next.Switches)
@@ -88,7 +88,7 @@ func isWorse(i Input, words [Inputs]sightings, s *Scene) bool {
 
 // hasRecovered reports whether the primary has for a time been no worse than the backup, at two sites or at as many as have that.
 // Its past faults do not count while the backup keeps losing packets at every site.
-func hasRecovered(words [Inputs]sightings, hold time.Duration) bool {
+func hasRecovered(words [Inputs]sightings, probation time.Duration) bool {
 	backup := words[Backup].onTime()
 	var primary sightings
 	for _, word := range words[Primary] {
@@ -99,7 +99,7 @@ func hasRecovered(words [Inputs]sightings, hold time.Duration) bool {
 			primary = append(primary, word)
 		}
 	}
-	return primary.steadyFor(hold) >= min(max(len(backup), 1), 2)
+	return primary.steadyFor(probation) >= min(max(len(backup), 1), 2)
 }
 
 // isOnTime reports whether the site gets pictures as they fall due, whatever their timestamps.
@@ -120,13 +120,13 @@ func (all sightings) steadyFor(d time.Duration) (sites int) {
 	return sites
 }
 
-// hold returns how long the primary must work before it returns.
-func hold(switches Switches, now time.Duration, s *Scene) time.Duration {
+// probation returns how long the primary must work before it returns.
+func probation(switches Switches, now time.Duration, s *Scene) time.Duration {
 	failures := 0
 	for _, past := range switches {
 		if past.Input == Backup && past.From >= s.slotAt(now-flapsCount) {
 			failures++
 		}
 	}
-	return min(firstHold<<max(failures-1, 0), longestHold)
+	return min(firstProbation<<max(failures-1, 0), longestProbation)
 }

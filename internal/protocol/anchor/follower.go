@@ -59,6 +59,14 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	return begins
 }
 
+// Recall gives an input the time base of a push that an earlier process has kept, and whose sender has gone. It asks as one does that has waited for the stores.
+func (f *Follower) Recall(input Input, first, shown, last timeline.PTS, lastAt, now time.Duration) {
+	f.lastID++
+	b := newTimeBase(f.lastID, wrapped(first), lastAt-between(first, last))
+	b.last, b.lastAt, b.shown, b.key = wrapped(last), lastAt, wrapped(shown), new(wrapped(shown))
+	f.inputs[input].base, f.inputs[input].left, f.staleUntil = b, true, now+answerLasts
+}
+
 // End says that an input's sender has gone. If the next one's timestamps step back, however little, they are another time base.
 func (f *Follower) End(input Input) { f.inputs[input].left = true }
 
@@ -182,6 +190,20 @@ func (f *Follower) IsAlone(now time.Duration) bool {
 
 // Anchors returns those of an input's present time base. What was made of it in a slot by any other offset is to be discarded.
 func (f *Follower) Anchors(input Input) []Anchor { return f.inputs[input].anchors }
+
+// AnchorsBefore returns those of the push that is so many from the end of those that an input's Join has listed, counting from 1.
+// They come with the first answer that gives the present time base any.
+func (f *Follower) AnchorsBefore(input Input, pushes int) (anchors []Anchor) {
+	for _, a := range f.answer.Replaced[input] {
+		if a.Series+uint64(pushes) == f.inputs[input].anchors[0].Series {
+			anchors = append(anchors, a)
+		}
+	}
+	return anchors
+}
+
+// Missed returns an input's Answer.Missed.
+func (f *Follower) Missed(input Input) int { return int(f.answer.Missed[input]) }
 
 // Now returns the channel's time as the voters have it.
 func (f *Follower) Now(now time.Duration) time.Duration {

@@ -88,6 +88,8 @@ func FuzzWhatIsReadIsWrittenAlike(f *testing.F) {
 	samples := []coded{
 		&Report{{TimeBase: 1, Selection: taken}},
 		&Answer{Inputs: [Inputs]Placement{{1, anchors, taken}}, Switches: decision.Switches},
+		&Report{{TimeBase: 1, Join: Join{Free: 1, Replaced: []Replaced{{2, 3, 4}}, After: 5}}},
+		&Answer{Replaced: [Inputs][]Anchor{anchors}, Missed: [Inputs]int64{1}},
 		&Message{Decision: &decision},
 		&Voter{durable: durable{decision: decision, caughtUp: true}},
 	}

@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"cmp"
 	"time"
 
 	"lockstep/internal/base/codec"
@@ -14,6 +15,10 @@ type Join struct {
 	Free time.Duration
 	// Next is the presentation time of the first picture that is still to air.
 	Next timeline.PTS
+	// Replaced are the pushes between the two, oldest first. See replaced.go.
+	Replaced []Replaced
+	// After is the newest series by which the encoder has placed a push, or 0 if it knows of none.
+	After uint64
 }
 
 // rounding covers a timestamp that its source rounded to a millisecond.
@@ -30,6 +35,10 @@ func (j *Join) code(c *codec.Coder) {
 	codec.Int(c, &j.Free)
 	codeTimestamp(c, &j.Next)
 	c.Check(j.isStated(), "a join has no time")
+	if c.Later() && (c.Reading() || len(j.Replaced) > 0 || j.After != 0) {
+		codeList(c, &j.Replaced, MaxReplaced, codeReplaced)
+		codec.Uint(c, &j.After)
+	}
 }
 
 // join returns the one that suits all the sites which state any.
@@ -41,26 +50,27 @@ func (all sightings) join() (j Join) {
 		if !j.isStated() || between(word.Join.Next, j.Next) > 0 {
 			j.Next = word.Join.Next
 		}
+		// A site that has missed a push's anchor lists that push, which the others have aired.
+		if cmp.Or(cmp.Compare(word.Join.After, j.After), len(word.Join.Replaced)-len(j.Replaced)) > 0 {
+			j.Replaced, j.After = word.Join.Replaced, word.Join.After
+		}
 		j.Free = max(j.Free, word.Join.Free)
 	}
 	return j
 }
 
 // joined returns the anchor from the slot that has the join's next picture. A feed that conceals is moved later if that picture's place is taken.
-func (v *Voter) joined(next *Decision, i Input, a Anchor, j Join, chosen Sighting, words sightings, s *Scene) Anchor {
-	// No site may have finished a slot of the new anchor's by the old one.
-	free := max(j.Free, s.Channel.Segment.Times(s.slotAt(words.reached())))
-	overlap := free - a.Place(j.Next, s.Host) - rounding
+func (v *Voter) joined(next *Decision, i Input, a Anchor, j Join, shown timeline.PTS, words sightings, s *Scene) Anchor {
+	overlap := j.Free - a.Place(j.Next, s.Host) - rounding
 	// Beyond this limit the correction of drift would skip as many pictures, and more slowly than a sender can reconnect.
 	hasRoom := borneOut(v.leads(s), next.Lead) <= next.mostAhead(i, s)
 	if s.Channel.Feed.Conceal && 0 < overlap && overlap <= s.mostMoved() && hasRoom {
-		rate := s.Channel.FinestGrid().Rate
-		step := max(s.coarseness(), timeline.NewRatio(rate.Den, rate.Num).Times(1))
-		a.Offset = onGrid(advanced(a.Offset, (overlap/step+1)*step), chosen.Shown, s)
+		step := max(s.coarseness(), frameOf(s.Channel))
+		a.Offset = onGrid(advanced(a.Offset, (overlap/step+1)*step), shown, s)
 	}
-	a.From = s.slotAt(max(a.Place(j.Next, s.Host), free) + rounding)
+	a.From = s.slotAt(max(a.Place(j.Next, s.Host), j.Free) + rounding)
 	if s.Channel.Feed.Conceal { // the encoders fill its segment's earlier parts
-		a.From = max(s.Channel.SegmentStart(a.From), s.slotAt(free+rounding))
+		a.From = max(s.Channel.SegmentStart(a.From), s.slotAt(j.Free+rounding))
 	} else { // nor may one that has not slipped be about to
 		a.From = max(a.From, s.slotFrom(words.onTime().that(Placed).reached()))
 	}

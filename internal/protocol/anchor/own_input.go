@@ -13,9 +13,12 @@ type ownInput struct {
 	Observation               // the encoder's last
 	reading     reading       // its Now, less any time that reports spent on their way
 	beganAt     time.Duration // when the time base was first reported with no hold-up
+	cameAt      time.Duration // the channel's time of its first picture, before any anchor of its own had moved that
 	marks       Marks         // of its reports so far
 
 	series   uint64 // that places the time base, or 0
+	former   uint64 // the newest that an earlier time base was given, even after its sender had gone
+	missed   int    // see Answer.Missed
 	standing Standing
 	steady   stopwatch
 	faultsAt time.Duration // when its faults last changed
@@ -47,7 +50,9 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 	for i, o := range r {
 		in, timestamp := &v.inputs[i], o.Now
 		if o.TimeBase != in.TimeBase {
+			in.former, in.missed = max(in.former, in.series), 0
 			in.beganAt, in.series, in.steady, in.contradicted = s.Now, o.Series, stopwatch{}, false
+			in.cameAt = v.channelTime(s) - between(o.First, o.Now)
 		} else {
 			// No report comes early, so one that is behind was held up, unless drift can account for it.
 			expected := in.reading.by(s.Now)
@@ -166,7 +171,7 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 	switch {
 	case stamps == differs:
 		in.contradicted, in.contradictedAt, in.declare = true, s.Now, nil
-	case beganAlike && in.placedSeries == last.Series && in.Join.overlaps(anchor, s) && !v.isContradicted(i, s):
+	case beganAlike && (in.former == last.Series && in.Join.overlaps(anchor, s) || in.isForReplaced(last)) && !v.isContradicted(i, s):
 		// The sender before was so brief that this one's timestamps nearly fit.
 	case resumes, isNear && beganAlike, miss <= leastJump/2 && !justJumped:
 		in.series = last.Series
@@ -235,11 +240,15 @@ func (v *Voter) fit(i Input, s *Scene) timeline.PTS {
 	if v.hasUnknownSeries(i) {
 		return in.Offset
 	}
-	due := v.dueTime(i, s)
-	if s.Channel.Feed.Conceal { // a keyframe then takes the segment's start on the side of the clocks
-		due -= clamped(v.aheadAt(due+v.delays[i], s), s.coarseness()/2)
+	return wrapped(timeline.PTSOf(v.dueTime(i, s)-v.towardsClocks(i, s)) - in.reading.by(s.Now))
+}
+
+// towardsClocks returns how much sooner a copied push asks to be placed, so that its keyframe takes the segment's start on the side of the clocks.
+func (v *Voter) towardsClocks(i Input, s *Scene) time.Duration {
+	if !s.Channel.Feed.Conceal {
+		return 0
 	}
-	return wrapped(timeline.PTSOf(due) - in.reading.by(s.Now))
+	return clamped(v.aheadAt(v.dueTime(i, s)+v.delays[i], s), s.coarseness()/2)
 }
 
 // dueTime returns the channel's time of a picture that arrives at this site now.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 )
@@ -80,8 +81,8 @@ func (v *Voter) propose(s *Scene) *Decision {
 		anchored := v.proposeSeries(&next, i, words[i], s) ||
 			i == Primary && v.proposePlanned(&next, words[i], s) ||
 			v.proposeCorrection(&next, i, words[i], s)
-		selected := proposeSelection(&next, i, words[i])
-		changed = changed || anchored || selected
+		guarded, selected := v.proposeLeavingOut(&next, i, words[i], s), proposeSelection(&next, i, words[i])
+		changed = changed || anchored || guarded || selected
 	}
 	switched := v.proposeSwitch(&next, words, s)
 	if !changed && !switched {
@@ -115,18 +116,29 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	earliest := slices.MinFunc(asking, func(a, b Sighting) int { return cmp.Compare(0, between(a.First, b.First)) })
 	next.Firsts[i] = earliest.First
 	began := anchor.Place(earliest.First, now)
+	unmoved := advanced(chosen.Fit, v.towardsClocks(i, s))
+	leaks, before := span.Set[timeline.Slot](nil), next.lastAnchor(i)
 	switch join := asking.join(); {
 	case join.isStated():
-		anchor = v.joined(next, i, anchor, join, chosen, words, s)
+		if best := words.join(); best.After > join.After { // the third site has yet to ask
+			join.Replaced = newest(join.Replaced, len(best.Replaced))
+		}
+		// No site may have finished a slot of the new anchor's by the old one.
+		join.Free = max(join.Free, s.Channel.Segment.Times(s.slotAt(words.reached())))
+		anchor.Series += uint64(len(join.Replaced))
+		join.Free, leaks = v.anchorReplaced(next, i, anchor, unmoved, join, words, s)
+		anchor = v.joined(next, i, anchor, join, chosen.Shown, words, s)
 	case s.Channel.Feed.Conceal: // the encoders fill the segment in which a time base begins; the other input, or none, has made the one before
 		anchor.From = max(s.Channel.SegmentStart(s.slotAt(began)), s.slotAt(words.reached())+1)
 	default: // no site may have made a slot of the new anchor's by the old one, nor be about to
 		anchor.From = max(s.slotFrom(began), s.slotAt(words.reached()), s.slotFrom(words.that(Placed).reached()))
 	}
-	if i == Primary && len(next.Anchors[i]) == 0 {
+	if i == Primary && before.Series == 0 {
 		next.Planned = plannedAt(s.Channel, anchor.From) // none of those has fitted
 	}
+	leaks = leaks.Union(v.leaksOfSeries(i, anchor, before, earliest.First, unmoved, asking.join(), s))
 	next.addAnchor(i, anchor)
+	next.leaveOut(i, leaks)
 	return true
 }
 

@@ -50,9 +50,9 @@ const (
 
 	// faultsShowIn is how many segments an encoder takes to report Faults, beyond the time that shows a stream to be silent.
 	faultsShowIn = 3
-	// firstHold is how long the primary must work before it returns. It doubles with each failure within flapsCount.
-	firstHold, longestHold = 15 * time.Second, 8 * time.Minute
-	flapsCount             = time.Hour
+	// firstProbation is how long the primary must work before it returns. It doubles with each failure within flapsCount.
+	firstProbation, longestProbation = 15 * time.Second, 8 * time.Minute
+	flapsCount                       = time.Hour
 
 	// A voter speaks every tellEvery, and every repeatEvery during a ballot, while its time stands still, and for newsLasts after a change.
 	tellEvery, repeatEvery, newsLasts = time.Second, 200 * time.Millisecond, 2 * time.Second

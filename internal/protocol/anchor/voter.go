@@ -23,7 +23,7 @@ type Scene struct {
 	VoterSet uint64          // the number of the newest one
 	Member   bool            // this incarnation of the store is in it
 	Token    uint64          // names the incarnation
-	MayVote  bool            // the store trusts its disk, and the version gate is open
+	MayVote  bool            // the store trusts its disk
 	Upgraded bool            // every store is of a release that reads Sighting.Lags and Sighting.Join
 
 	// BreaksTie says that only two sites encode, and that this one comes first in the channel's order.
@@ -172,6 +172,7 @@ func (v *Voter) Step(s *Scene) (do Actions) {
 	for i := range Inputs {
 		v.judge(i, s)
 		v.noteWaiting(i, s)
+		v.noteMissed(i, s)
 	}
 	v.standStill(s)
 	v.takePart(s)
@@ -243,6 +244,7 @@ func (v *Voter) Answer(s *Scene) *Answer {
 		a.Inputs[i].Selection, a.Waits[i] = v.decision.Selections[i], v.inputs[i].waits
 		if !v.hasUnknownSeries(i) && !v.awaitsFirstDecision(i, s) {
 			a.Inputs[i].TimeBase, a.Inputs[i].Anchors = v.inputs[i].TimeBase, v.anchorsOf(i, v.inputs[i].series, s)
+			a.Replaced[i], a.Missed[i] = v.decision.ofReplaced(i, v.inputs[i].series, len(v.inputs[i].Join.Replaced)), int64(v.inputs[i].missed)
 		}
 	}
 	return a

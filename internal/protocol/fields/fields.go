@@ -110,7 +110,7 @@ const cuesFollow outcome.Marks = 1 << 12
 // namesFollow is the bit above the coded marks. A release without the version gate cannot read past it.
 const namesFollow = 1 << 32
 
-// codeNames codes the fields of version outcome.Presented. It is a frame, so that later versions can add theirs.
+// codeNames codes the fields of version 3. It is a frame, so that later versions can add theirs.
 func codeNames(c *codec.Coder, names *outcome.Names) {
 	defer c.EndFrame(c.BeginFrame())
 	gapInit, record := names.GapInit(), names.Record()

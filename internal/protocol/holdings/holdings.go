@@ -124,8 +124,8 @@ func (c Channel) OnlyAt(site outcome.Site) Slots {
 	return c.without(func(s Store) bool { return s.Site == site }).once
 }
 
-// SparesAnySite reports whether every segment would still be in two places, whichever site were stopped.
-func (c Channel) SparesAnySite() bool {
+// SurvivesAnySite reports whether every segment would still be in two places, whichever site were stopped.
+func (c Channel) SurvivesAnySite() bool {
 	for site := range outcome.Site(outcome.Sites) {
 		if len(c.without(func(s Store) bool { return s.Site == site }).twice) > 0 {
 			return false

@@ -37,6 +37,9 @@ const (
 	Abstains
 )
 
+// SaysNoCopy reports whether a site at this stage has said that it has none.
+func (s Stage) SaysNoCopy() bool { return s == NoCopy || s == GivenUp }
+
 // Record is one site's whole part in a slot.
 type Record struct {
 	Offer    outcome.Decree // its first complete copy; zero while it has made no offer
@@ -50,6 +53,12 @@ type Record struct {
 // Offered reports whether the site has made its offer.
 func (r Record) Offered() bool { return !r.Offer.IsGap() }
 
+// IsBlank reports whether the site has said nothing at all.
+func (r Record) IsBlank() bool { return r == Record{} }
+
+// AwaitsCopy reports whether the site has neither made its offer nor stopped waiting for its encoder.
+func (r Record) AwaitsCopy() bool { return !r.Offered() && r.Stage == Waiting }
+
 // Binding reports whether the record holds anything that its site must never forget.
 func (r Record) Binding() bool { return r.Offered() || r.Promised > 0 || r.Voted }
 
@@ -61,8 +70,11 @@ func (r Record) Holds(v outcome.Value) bool {
 // Clashes reports whether two sites voted differently in one ballot, so that neither vote shows what
 // may have been decided. That takes a recovery while a witness of the forgotten part was out of reach.
 func (r Record) Clashes(o Record) bool {
-	return r.Voted && o.Voted && r.VotedIn == o.VotedIn && r.Vote != o.Vote
+	return r.sharesBallot(&o) && r.Vote != o.Vote
 }
+
+// sharesBallot reports whether two sites have voted in the same one.
+func (r *Record) sharesBallot(o *Record) bool { return r.Voted && o.Voted && r.VotedIn == o.VotedIn }
 
 // Merge returns the later, field by field, of two records of one site.
 func (r Record) Merge(o Record) Record {

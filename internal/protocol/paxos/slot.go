@@ -16,11 +16,12 @@ func (s *Slot) Mine() Record { return s.Records[s.Me] }
 
 // Others returns the two other sites.
 func (s *Slot) Others() [2]outcome.Site {
-	return [2]outcome.Site{(s.Me + 1) % outcome.Sites, (s.Me + 2) % outcome.Sites}
+	a, b := s.Me.Others()
+	return [...]outcome.Site{a, b}
 }
 
 // Third returns the site that is neither this one nor the given peer.
-func (s *Slot) Third(peer outcome.Site) outcome.Site { return 0 + 1 + 2 - s.Me - peer }
+func (s *Slot) Third(peer outcome.Site) outcome.Site { return s.Me.Third(peer) }
 
 // Hear takes a peer's record.
 func (s *Slot) Hear(from outcome.Site, r Record) { s.Records[from] = s.Records[from].Merge(r) }
@@ -73,8 +74,9 @@ func (s *Slot) Vote(b Ballot, v outcome.Decree) {
 
 // Decided returns the outcome once two sites are known to have voted in one ballot.
 func (s *Slot) Decided() (outcome.Choice, bool) {
-	for i, a := range s.Records {
-		if b := s.Records[(i+1)%outcome.Sites]; a.Voted && b.Voted && a.VotedIn == b.VotedIn && !a.Clashes(b) {
+	for i := range s.Records {
+		a, b := &s.Records[i], &s.Records[(i+1)%outcome.Sites]
+		if a.sharesBallot(b) && a.Vote == b.Vote {
 			return outcome.Choice{Value: a.Vote.Value, Marks: a.Vote.Marks, Cues: a.Vote.Cues, Names: a.Vote.Names, Holders: s.holders(a.Vote.Value)}, true
 		}
 	}

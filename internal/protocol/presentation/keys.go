@@ -86,7 +86,7 @@ type Signalling struct {
 func (k Key) isIssued() bool { return k.ID != [16]byte{} || len(k.Wrapped) > 0 }
 
 // Withholding returns the set as the record of slots with some classes has it. A class that has no key gets an empty entry, and its
-// tracks are gaps for viewers. Before outcome.Corrected they stay listed, as 1de96a6f lists them, but no release can unwrap that entry.
+// tracks are gaps for viewers. In a record from before outcome.Corrected they stay listed, but no release can unwrap that entry.
 func (s *KeySet) Withholding(classes []Class) *KeySet {
 	for _, class := range classes {
 		if !s.Has(class) {
@@ -96,16 +96,6 @@ func (s *KeySet) Withholding(classes []Class) *KeySet {
 		}
 	}
 	return s
-}
-
-// AsPresented returns the set, which may be nil, with only the fields of outcome.Presented.
-func (s *KeySet) AsPresented() *KeySet {
-	if s == nil || s.Until == 0 && s.Tracks == 0 {
-		return s
-	}
-	older := *s
-	older.Until, older.Tracks = 0, 0
-	return &older
 }
 
 // Issued undoes Withholding.

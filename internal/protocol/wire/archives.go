@@ -27,15 +27,12 @@ type Archived struct {
 	outcome.Bookmark
 	Archive uint64 // its id; 0 if the region has none that it can vouch for on this channel
 
-	AlsoFrom, AlsoTo timeline.Slot // from a release that lacks Verified: later slots that it holds whole
-
-	// Keeps and Holds stand in for Terms where a release lacks those, and until the cluster has a catalog.
+	// Keeps and Holds stand in for Terms while the sender has no catalog.
 	Keeps time.Duration // the retention under which all this was found: slots that are older may be gone. Zero is for ever
 	Holds uint64        // the channel's HoldsID at the time: what those keep is there, however old
 
 	// Verified is what the archive has been seen to have whole. Unlike the mark it passes over no hole, so a store
-	// that alone has a copy keeps it. Verifies is false from a release that does not say.
-	Verifies bool
+	// that alone has a copy keeps it.
 	Verified span.Set[timeline.Slot]
 	Terms    Terms
 }
@@ -44,19 +41,13 @@ func (*Archived) kind() kind { return 10 }
 func (m *Archived) code(c *codec.Coder) {
 	fields.Bookmark(c, &m.Bookmark)
 	codec.Fixed(c, &m.Archive)
-	codec.Int(c, &m.AlsoFrom)
-	codec.Int(c, &m.AlsoTo)
-	if c.Later() {
-		codec.Int(c, &m.Keeps)
-	}
-	if c.Later() {
-		codec.Fixed(c, &m.Holds)
-	}
-	if c.Later() {
-		codec.Bool(c, &m.Verifies)
-		fields.Slots(c, &m.Verified)
-		m.Terms.Code(c)
-	}
+	codec.Int(c, new(int64)) // two retired fields
+	codec.Int(c, new(int64))
+	codec.Int(c, &m.Keeps)
+	codec.Fixed(c, &m.Holds)
+	codec.Bool(c, new(true)) // tells c35a30af to go by Verified
+	fields.Slots(c, &m.Verified)
+	m.Terms.Code(c)
 }
 
 // Terms is what the catalog asks of every region's archive for one channel, in slots. So a store needs neither the
@@ -121,7 +112,5 @@ type LowWatermark struct {
 func (*LowWatermark) kind() kind { return 4 }
 func (m *LowWatermark) code(c *codec.Coder) {
 	fields.Bookmark(c, &m.Bookmark)
-	if c.Later() {
-		fields.Slots(c, &m.Kept)
-	}
+	fields.Slots(c, &m.Kept)
 }

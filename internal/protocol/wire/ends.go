@@ -19,13 +19,11 @@ const (
 	EndPassed EndStage = iota
 	// EndDecided says that the last voter set has decided the end. It is final.
 	EndDecided
-	// EndArchived is the second release's EndDecided for a channel that has left its plan.
-	EndArchived
 )
 
 func (*End) kind() kind { return 14 }
 func (m *End) code(c *codec.Coder) {
 	codec.Int(c, &m.Slot)
 	codec.Uint(c, &m.Stage)
-	c.Check(m.Slot > 0 && m.Stage <= EndArchived, "an end is out of range")
+	c.Check(m.Slot > 0 && m.Stage <= EndDecided, "an end is out of range")
 }

@@ -8,6 +8,7 @@
 package wire
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -57,7 +58,7 @@ func (h *Header) Uptime() time.Duration { return h.Sent + h.Paused }
 type Fullness uint8
 
 const (
-	// Roomy disks take every copy. A release that does not say is taken to have one.
+	// Roomy disks take every copy.
 	Roomy Fullness = iota
 	// Pressed disks take at least the uploads and fetches of overdue slots that the archives wait for.
 	Pressed
@@ -76,30 +77,17 @@ func (h *Header) code(c *codec.Coder) {
 	codec.Int(c, &h.Echo)
 	codec.Bool(c, &h.Starting)
 	codec.Bool(c, &h.LostState)
-	if c.Later() {
-		codec.Bool(c, &h.Stalled)
-		codec.Bool(c, &h.Behind)
-		codec.Int(c, &h.BacklogTime)
-		codec.Uint(c, &h.Edition)
-	}
-	// An older release may stop before any of the rest.
-	timed := h.Paused != 0 || h.Held != 0 || h.SlowDisk || h.Paired
-	versioned := h.Versions != Versions{} || timed
-	if h.GivenUp != 0 || h.Fullness != Roomy || versioned || c.Reading() && c.More() {
-		codec.Int(c, new(int64)) // three fields that only the second release uses
-		codec.Int(c, new(int64))
-		codec.Fixed(c, new(uint64))
-		if c.Later() {
-			codec.Uint(c, &h.GivenUp)
-		}
-	}
-	if h.Fullness != Roomy || versioned || c.Reading() && c.More() {
-		codec.Uint(c, &h.Fullness)
-	}
-	if versioned || c.Reading() && c.More() {
-		h.Versions.code(c)
-	}
-	if timed || c.Reading() && c.More() {
+	codec.Bool(c, &h.Stalled)
+	codec.Bool(c, &h.Behind)
+	codec.Int(c, &h.BacklogTime)
+	codec.Uint(c, &h.Edition)
+	codec.Int(c, new(int64)) // three retired fields
+	codec.Int(c, new(int64))
+	codec.Fixed(c, new(uint64))
+	codec.Uint(c, &h.GivenUp)
+	codec.Uint(c, &h.Fullness)
+	h.Versions.code(c)
+	if h.Paused != 0 || h.Held != 0 || h.SlowDisk || h.Paired || c.Reading() && c.More() {
 		codec.Int(c, &h.Paused)
 		codec.Int(c, &h.Held)
 	}
@@ -135,9 +123,10 @@ func appendWith(c *codec.Coder, body []byte, topic Topic, m Message) []byte {
 	return c.Buf
 }
 
-// Seal returns a new envelope.
+// Seal returns a new envelope. Unless the header says otherwise, its sender reads the newest version.
 func Seal(h Header, body []byte) []byte {
-	c := codec.Coder{Buf: append(make([]byte, 0, 96+len(body)), byte(h.Versions.Stated().Writes))}
+	h.Versions.Reads = cmp.Or(h.Versions.Reads, outcome.Newest)
+	c := codec.Coder{Buf: append(make([]byte, 0, 96+len(body)), byte(max(h.Versions.Writes, outcome.OldestPeer)))}
 	h.code(&c)
 	return append(c.Buf, body...)
 }
@@ -146,12 +135,16 @@ func Seal(h Header, body []byte) []byte {
 func Open(envelope []byte) (Header, []Item, error) {
 	c := codec.Reader(envelope)
 	var version outcome.Version
-	if codec.Uint(c, &version); version < outcome.Ungated || version > outcome.Newest {
-		return Header{}, nil, fmt.Errorf("envelope has version %d; this build speaks %d to %d", version, outcome.Ungated, outcome.Newest)
+	if codec.Uint(c, &version); version > outcome.Newest {
+		return Header{}, nil, fmt.Errorf("envelope has version %d; this build reads up to %d", version, outcome.Newest)
 	}
 	var h Header
+	// The version byte does not tell a release, since an older packager's is always 2.
+	if h.code(c); h.Versions.Reads < outcome.OldestPeer {
+		return Header{}, nil, fmt.Errorf("the envelope is malformed, or its sender must be upgraded: %w", outcome.ErrOlderPeer)
+	}
 	var items []Item
-	for h.code(c); c.More(); {
+	for c.More() {
 		var k kind
 		codec.Uint(c, &k)
 		frame := c.BeginFrame()

@@ -19,7 +19,7 @@ type Message interface {
 
 type kind uint8
 
-// blanks is indexed by kind. The numbers are a released format: add to the end only. Kinds 31, 32 and 34 to 36 are retired.
+// blanks is indexed by kind. The numbers are a released format: add to the end only. Kinds 16, 31, 32 and 34 to 36 are retired.
 var blanks = [...]func() Message{
 	1:  func() Message { return new(Part) },
 	2:  func() Message { return new(Outcome) },
@@ -36,7 +36,6 @@ var blanks = [...]func() Message{
 	13: func() Message { return new(WantInit) },
 	14: func() Message { return new(End) },
 	15: func() Message { return new(Lack) },
-	// 16 is still sent by the second release.
 	17: func() Message { return new(Claimed) },
 	20: func() Message { return new(Leaving) },
 	21: func() Message { return new(Staying) },
@@ -111,16 +110,12 @@ func (m *Part) code(c *codec.Coder) {
 	codec.Uint(c, &m.Plan.Edition)
 	codec.Uint(c, &m.Plan.Marks)
 	codec.Bool(c, &m.Lost)
-	if c.Later() {
-		fields.Digest(c, &m.Presentation)
-	}
+	fields.Digest(c, &m.Presentation)
 	if !m.Presentation.IsZero() {
 		codec.Int(c, &m.LastCopy.Slot)
 		fields.Digest(c, &m.LastCopy.Init)
 	}
-	if c.Later() {
-		codec.Uint(c, &m.BlackoutEdition)
-	}
+	codec.Uint(c, &m.BlackoutEdition)
 	c.Check(m.To == m.From+1 || !m.Record.Offered() && m.Record.Vote.IsGap() && m.Lent.IsGap(), "one segment is named for many slots")
 }
 

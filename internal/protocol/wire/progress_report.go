@@ -75,19 +75,11 @@ func codeProgressReport(c *codec.Coder, s *ProgressReport) {
 	codec.Int(c, &s.Now)
 	codePending(c, &s.Pending)
 	codec.Slice(c, &s.Incomplete, 2*maxPendingSlotsTracks, func(c *codec.Coder, m *Incomplete) { m.code(c) })
-	if c.Later() {
-		cue.CodeSignals(c, &s.Signals)
-	}
-	if c.Later() {
-		codec.Int(c, &s.OnlyHereFrom)
-	}
-	if c.Later() {
-		s.Input.code(c)
-	}
+	cue.CodeSignals(c, &s.Signals)
+	codec.Int(c, &s.OnlyHereFrom)
+	s.Input.code(c)
 	codec.Optional(c, &s.Feeds, (*anchor.Report).Code)
-	if c.Later() {
-		cue.CodeSignals(c, &s.Standby)
-	}
+	cue.CodeSignals(c, &s.Standby)
 	isPushed := s.Input.OnlyThrough != ""
 	if s.Former || s.Asks != nil || s.Held != nil || isPushed || c.Reading() && c.More() {
 		codec.Bool(c, &s.Former)

@@ -17,7 +17,7 @@ type Reply struct {
 	Gaps    [][]Pending // those of Done that are gaps. A complete copy is no longer pending, and is sent last, as a late copy
 	// Published has, for a channel with a feed, the Colour and Aspect of each video track that has had media.
 	Published []config.Format
-	// Anchors answers ProgressReport.Feeds. It is nil from a store that is not the site's voter, or is of an older release.
+	// Anchors answers ProgressReport.Feeds. It is nil from a store that is not the site's voter.
 	Anchors *anchor.Answer
 	// Aired and Lost answer ProgressReport.Asks, by track: the slots that need no input any more, and those that are gaps. The rest are undecided.
 	Aired, Lost [][]Pending
@@ -43,9 +43,7 @@ func codeReply(c *codec.Coder, r *Reply) {
 	codePending(c, &r.Done)
 	codePending(c, &r.Later)
 	codePending(c, &r.Urgent)
-	if c.Later() {
-		r.Voters.code(c)
-	}
+	r.Voters.code(c)
 	hasFeed := r.Published != nil || r.Anchors != nil || r.Aired != nil
 	if r.Gaps != nil || hasFeed || c.Reading() && c.More() {
 		codePending(c, &r.Gaps)

@@ -11,10 +11,8 @@ import (
 // Status is all that a store tells its peers of a channel, apart from single slots. It binds nothing. It holds until the
 // next one, and is phrased so that it does not change while all goes on as before: a steady channel sends none.
 // The store's room is the same for all its channels, and is in the Header.
-//
-// Its first two fields are the whole of this kind in the second release, which therefore still reads them.
 type Status struct {
-	// Serial rises with each change. It is 0 from a release that states nothing more, and must then be repeated to hold.
+	// Serial rises with each change. It is never 0.
 	Serial uint64
 
 	Encoder  EncoderState
@@ -57,8 +55,6 @@ type TrackStatus struct {
 	Steady bool
 	// Last is the newest slot that is pending, or 0.
 	Last timeline.Slot
-	// Lead is where earlier releases put a forecast of subtitles. Nothing reads it.
-	Lead time.Duration
 }
 
 // Incomplete names a copy that frames are missing from, though its slot may not have ended.
@@ -119,15 +115,8 @@ const maxIncomplete = 4 * maxPendingSlotsTracks
 func (*Status) kind() kind { return 30 }
 
 func (m *Status) code(c *codec.Coder) {
-	onTime := m.Encoder == EncoderOnTime
 	codec.Uint(c, &m.Ejects)
-	codec.Bool(c, &onTime)
-	if !c.Later() {
-		if onTime {
-			m.Encoder = EncoderOnTime
-		}
-		return
-	}
+	codec.Bool(c, new(false)) // retired
 	codec.Uint(c, &m.Serial)
 	codec.Uint(c, &m.Encoder)
 	codec.Bool(c, &m.HasInput)
@@ -135,7 +124,7 @@ func (m *Status) code(c *codec.Coder) {
 	codec.Slice(c, &m.Tracks, maxPendingSlotsTracks, func(c *codec.Coder, t *TrackStatus) {
 		codec.Bool(c, &t.Steady)
 		codec.Int(c, &t.Last)
-		codec.Int(c, &t.Lead)
+		codec.Int(c, new(int64)) // retired
 	})
 	codec.Slice(c, &m.Incomplete, maxIncomplete, func(c *codec.Coder, m *Incomplete) { m.code(c) })
 	codec.Uint(c, &m.Differ)
@@ -147,9 +136,7 @@ func (m *Status) code(c *codec.Coder) {
 		codec.Uint(c, &m.Slow.Routes[site])
 		codec.Int(c, &m.Delays.RoundTrips[site])
 	}
-	if c.Later() {
-		codec.Bool(c, &m.KeepsUp)
-	}
+	codec.Bool(c, &m.KeepsUp)
 }
 
 func (m *Incomplete) code(c *codec.Coder) {

@@ -39,9 +39,7 @@ func (m *Proposal) code(c *codec.Coder) {
 	m.Wish.Code(c)
 	codec.Fixed(c, &m.For)
 	codec.Fixed(c, &m.Author)
-	if c.Later() {
-		m.Blackouts.Code(c)
-	}
+	m.Blackouts.Code(c)
 }
 
 // VoterSets tells a store which voter sets are decided. Any that it leaves out lie below LowWatermark.
@@ -55,9 +53,7 @@ func (*VoterSets) kind() kind { return 7 }
 func (m *VoterSets) code(c *codec.Coder) {
 	fields.Bookmark(c, &m.LowWatermark)
 	m.Chain.Code(c)
-	if c.Later() {
-		m.Blackouts.Code(c)
-	}
+	m.Blackouts.Code(c)
 	c.Check(len(m.Chain) > 0, "no bench")
 }
 
@@ -75,8 +71,6 @@ func (m *Lack) code(c *codec.Coder) {
 	codec.Uint(c, &m.Site)
 	codec.Uint(c, &m.Track)
 	fields.Range(c, &m.From, &m.To)
-	if c.Later() {
-		codec.Bool(c, &m.Disowned)
-	}
+	codec.Bool(c, &m.Disowned)
 	c.Check(m.Site < outcome.Sites, "no such site")
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"flag"
 	"math"
 	"os"
@@ -30,14 +31,14 @@ var (
 		Mine:    witness.Stamp{Incarnation: 1, Boot: 2, Position: 3},
 		Yours:   witness.Stamp{Incarnation: 4, Boot: 5, Position: 6},
 		Checked: witness.Stamp{Incarnation: 7, Boot: 8, Position: 9},
-		Sent:    time.Second, Echo: time.Millisecond, Starting: true,
+		Sent:    time.Second, Echo: time.Millisecond, Starting: true, Versions: Versions{Reads: outcome.OldestPeer, Writes: outcome.OldestPeer},
 	}
 	question = Question{Boot: 5, Asked: time.Second, Next: 7, Lease: true, For: "north"}
 )
 
 // goldenPath has an envelope for each of samples, in hex. A release may add fields after those, but
 // one that changes them cannot talk to the release before it.
-const goldenPath = "testdata/v2.hex"
+const goldenPath = "testdata/v4.hex"
 
 var update = flag.Bool("update", false, "write this build's messages to testdata")
 
@@ -52,7 +53,7 @@ var samples = []Message{
 	&VoterSets{Chain: voterset.Chain{{From: -1, Members: [outcome.Sites]voterset.Member{{Store: 1}, {Store: 2, Token: 8}, {Store: 3}}}}},
 	&Row{outcome.Row{From: 7, To: 8, Tracks: []outcome.Choice{{Value: media, Holders: 3}, {}}}},
 	&Want{From: 7, To: 70},
-	&Archived{outcome.Bookmark{Below: 900, PeriodStart: 30}, 77, 950, 990, time.Hour, 5, true, []int64{870, 900, 950, 990}, Terms{
+	&Archived{outcome.Bookmark{Below: 900, PeriodStart: 30}, 77, time.Hour, 5, []int64{870, 900, 950, 990}, Terms{
 		Mark: 9, Serial: 2, Duties: []Duty{{Region: "north", Keeps: time.Hour, Wanted: []int64{30, math.MaxInt64}, Widened: 1}},
 	}},
 	&Claimed{Archive: 77},
@@ -65,7 +66,7 @@ var samples = []Message{
 	&End{Slot: 98, Stage: EndDecided},
 	&Subscribe{},
 	&Status{
-		Serial: 9, Encoder: EncoderOnTime, HasInput: true, Shift: time.Hour, Tracks: []TrackStatus{{}, {Steady: true, Last: 7, Lead: -5}},
+		Serial: 9, Encoder: EncoderOnTime, HasInput: true, Shift: time.Hour, Tracks: []TrackStatus{{}, {Steady: true, Last: 7}},
 		Incomplete: []Incomplete{{Track: 2, Slot: 7}}, Hints: Hints{Ejects: 5, Differ: 6, Slow: SlowRoutes{Version: 3, Routes: Routes{4, 4, 3}, From: 9}, Delays: Delays{Write: 7, RoundTrips: [3]time.Duration{0, 8, 9}}, KeepsUp: true},
 	},
 	&StatusHeard{Serial: 9},
@@ -130,7 +131,7 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 	}
 }
 
-func TestAMessageThatOnlyTheSecondReleaseUsesIsSkipped(t *testing.T) {
+func TestARetiredKindIsSkipped(t *testing.T) {
 	founders, _ := hex.DecodeString("103111000000000000002200000000000000010000000000000000000000000000000300000000000000010200000000000000")
 	_, items, err := Open(Seal(header, Append(founders, topic, &Subscribe{})))
 	if err != nil || len(items) != 1 {
@@ -148,13 +149,13 @@ func TestAHeaderCarriesFullnessWithOrWithoutTheFieldsBeforeIt(t *testing.T) {
 	}
 }
 
-func TestAHeaderOfTheSecondReleaseMayEndBeforeGivenUp(t *testing.T) {
-	longer := header
-	longer.GivenUp = 1
-	envelope := Seal(longer, nil)
-	envelope[1]-- // the header's length
-	if got, _, err := Open(envelope[:len(envelope)-1]); err != nil || got != header {
-		t.Errorf("it is read as %+v, %v", got, err)
+func TestAnEnvelopeOfAReleaseBeforeTheOldestPeerIsRefused(t *testing.T) {
+	for reads, want := range map[outcome.Version]error{outcome.OldestPeer - 1: outcome.ErrOlderPeer, outcome.OldestPeer: nil} {
+		envelope := Seal(Header{Versions: Versions{Reads: reads}}, nil)
+		envelope[0] = 2 // as from any earlier release's packager
+		if _, _, err := Open(envelope); !errors.Is(err, want) {
+			t.Errorf("from a node that reads version %d: %v", reads, err)
+		}
 	}
 }
 
@@ -187,7 +188,7 @@ func TestABadEnvelopeIsRefusedWhole(t *testing.T) {
 	good := Append(nil, topic, &Join{Token: 7})
 	with := func(m Message) []byte { return Seal(header, Append(good, topic, m)) }
 	for cause, envelope := range map[string][]byte{
-		"version 1":      {1},
+		"version 99":     {99},
 		"ends inside":    append(Seal(header, good), 7, 9),
 		"is empty":       with(&Outcome{From: 7, To: 7}),
 		"for many slots": with(&Outcome{From: 7, To: 9, Choice: outcome.Choice{Value: media}}),

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/agenda"
 	"lockstep/internal/store/health"
@@ -65,9 +67,9 @@ func (ch *Channel) sortTracks(reply *wire.Reply) {
 	ch.noteLateness(lateBelow - 1)
 	// The encoder is holding its segments back for this store's sake. If the site took that for a lack of input it would
 	// eject itself, as would the next sender, and each slot would be uploaded at all three.
-	heldBack := ch.Clock.BacklogTime() > 0 && ch.AllOverloaded(ch.Slot())
+	isPostponed := ch.Clock.BacklogTime() > 0 && ch.AllOverloaded(ch.Slot())
 	for i, pending := range all[:min(len(all), len(ch.Tracks))] {
-		if heldBack && len(pending) > 0 {
+		if isPostponed && len(pending) > 0 {
 			ch.supply.Of(ch.Tracks[i]).NotePutOff(min(pending[len(pending)-1].To-1, ch.Slot()))
 		}
 		if len(pending) == 0 || pending[0].From >= lateBelow && !ch.LeavesToSender(ch.Tracks[i]) {
@@ -97,7 +99,7 @@ func (ch *Channel) awaitsOffers() bool {
 	return slices.ContainsFunc(ch.MembershipAt(ch.Slot()).Peers[:], unheard)
 }
 
-// putOffAll holds back every track whose copies differ between sites.
+// putOffAll postpones every track whose copies differ between sites.
 func (ch *Channel) putOffAll(reply *wire.Reply) {
 	ch.makeLists(reply)
 	for i, t := range ch.Tracks {
@@ -149,7 +151,8 @@ func (ch *Channel) sortPending(t *slots.Track, pending []supply.Slots, sends *se
 				continue
 			}
 			if e := t.Decided(n); e != nil {
-				if n < current && (e.Val.IsGap() || e.Val.Held() || t.Differs || ch.Room.Fullness >= wire.FetchesOnly) {
+				mayGiveBytes := !e.Val.IsGap() && !e.Val.Held() && !t.Differs
+				if n < current && (!mayGiveBytes || ch.Room.Fullness >= wire.FetchesOnly) {
 					done = AppendSlot(done, n)
 				}
 				continue
@@ -157,9 +160,11 @@ func (ch *Channel) sortPending(t *slots.Track, pending []supply.Slots, sends *se
 			if pause := ch.Cfg.Slots(outcome.PauseSlots); live+pause <= n && n < current-pause {
 				ch.shared.offAirUntil = ch.Clock.Now.Mono + policy.Recheck
 			}
-			if r := t.Open().At(n); r != nil && n >= live && r.Val.PeersEmpty() {
+			r := t.Open().At(n)
+			leftToPeer := t.Differs && ch.comesFromPeer(t, r, sends) && !ch.routes.Comparison.HasSuspect(t, n)
+			if r != nil && n >= live && r.Val.PeersEmpty() {
 				urgent = AppendSlot(urgent, n) // they will give it up if it is long in coming
-			} else if t.Differs && ch.comesFromPeer(t, r, sends) && !ch.routes.Comparison.HasSuspect(t, n) || !t.IsLead() && resume.leavesOut(n) {
+			} else if canWait := leftToPeer || !t.IsLead() && resume.leavesOut(n); canWait && !ch.lackedAhead.Has(n) {
 				later = AppendSlot(later, n)
 				ch.supply.Of(t).NotePutOff(min(n, current))
 			} else if t.IsLead() && resume.skips(n) || resume.lists(n) {
@@ -201,7 +206,7 @@ func (ch *Channel) sending(plainOnly bool) (sends sending) {
 	ejecting := policy.Scene{Sites: ch.routes.Sites(ch.Slot())}
 	ch.routes.MarkFetchFailing(&ejecting.Sites, ch.Slot())
 	plain := ejecting
-	plain.OverloadedAfter()
+	plain.MarkOverloaded()
 	if plainOnly {
 		ejecting = plain
 	}
@@ -211,6 +216,12 @@ func (ch *Channel) sending(plainOnly bool) (sends sending) {
 		sends[empty] = !ok || route.Sender == ch.Site || plainRoute.Sender == ch.Site
 	}
 	return sends
+}
+
+// NoteLackedAhead says that a peer has no copy of slots which were too far ahead for its record to be taken, as when this store
+// has the time from a stale progress report. It may not say so again until it gives them up, so they are never put off.
+func (ch *Channel) NoteLackedAhead(from, to timeline.Slot) {
+	ch.lackedAhead = ch.lackedAhead.Union(span.Range(from, to)).Intersect(span.Range(ch.LiveFrom(), config.Forever))
 }
 
 // comesFromPeer reports whether another site is to send an undecided slot, and has not kept it waiting. r may be nil.
@@ -223,8 +234,9 @@ func (ch *Channel) comesFromPeer(t *slots.Track, r *slots.Span, sends *sending) 
 	if r != nil {
 		empty, offeredFor = r.Val.Empty(), r.Val.OfferedFor(ch.Clock.Running())
 	}
+	isPeersTurn := !sends[empty] && offeredFor < policy.PutOff
 	// A store with time to spare does not wait for an offer from one that may have none.
-	return !sends[empty] && offeredFor < policy.PutOff && (offeredFor > 0 || ch.Clock.Overloaded() || ch.LeavesToSender(t))
+	return isPeersTurn && (offeredFor > 0 || ch.Clock.Overloaded() || ch.LeavesToSender(t))
 }
 
 // AppendSlot adds slot n to one of a reply's lists, unless that is full.

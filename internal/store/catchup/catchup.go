@@ -10,6 +10,7 @@ package catchup
 import (
 	"time"
 
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/routes"
 	"lockstep/internal/store/slots"
@@ -32,6 +33,8 @@ type Channel struct {
 
 	sorted sorted
 	met    timeline.Slot // the first edge of a short window that it last aimed for
+
+	lackedAhead span.Set[timeline.Slot] // see NoteLackedAhead
 }
 
 // New returns a channel that has had no pause.

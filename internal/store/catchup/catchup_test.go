@@ -83,6 +83,21 @@ func TestABacklogIsSortedIntoWhatIsDoneAndWhatIsAtRisk(t *testing.T) {
 	}
 }
 
+func TestASlotThatAPeerLackedAheadIsNotPutOffForAShortWindow(t *testing.T) {
+	r, ch := afterAPause(t, first+4)
+	cfg := *r.Cfg
+	cfg.Tracks = append(slices.Clone(cfg.Tracks), cfg.Tracks[0])
+	r.AddTrack()
+	r.Configure(&cfg)
+	other := r.Tracks[1-r.Lead().Index]
+	ch.supply.Follow(r.Tracks[1])
+	ch.NoteLackedAhead(first+1, first+2)
+	_, later, _ := ch.sortPending(other, []supply.Slots{{From: first, To: first + 4}}, new(sending), resumption{short: first + 3})
+	if want := []wire.Pending{{From: first, To: first + 1}, {From: first + 2, To: first + 3}}; !slices.Equal(later, want) {
+		t.Errorf("%v are put off, and not %v", later, want)
+	}
+}
+
 func TestABacklogThatIsArchivedIsDone(t *testing.T) {
 	r, ch := afterAPause(t, first+100)
 	r.LowWatermark = outcome.Outset(first + 60)

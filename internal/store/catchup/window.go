@@ -46,8 +46,8 @@ func (ch *Channel) followsPeersSkip() bool {
 	if r == nil || !slices.ContainsFunc(r.Val.Records[:], skips) {
 		return false
 	}
-	start, end := ch.Lead().Ledger().Hole(ch.Cluster.WindowFrom(ch.Cfg, ch.met), ch.met)
-	return start < end && ch.mayOpenWindow(ch.met+1, ch.LiveFrom()) && ch.comesInTime(ch.met+1)
+	waits := ch.Lead().LacksOutcome(ch.Cluster.WindowFrom(ch.Cfg, ch.met), ch.met)
+	return waits && ch.mayOpenWindow(ch.met+1, ch.LiveFrom()) && ch.comesInTime(ch.met+1)
 }
 
 // mayOpenWindow reports whether slot first has ended, and its whole window starts at oldest or later, is this store's,
@@ -85,7 +85,11 @@ func (ch *Channel) ResumeMarks(t *slots.Track, sp *slots.Span) outcome.Marks {
 	if !t.IsLead() {
 		return 0
 	}
-	if first, ok := ch.Resuming(); ok && sp.To <= first {
+	first, ok := ch.Resuming()
+	if !ok && ch.closesShort() {
+		first, ok = ch.Cfg.End-1, true
+	}
+	if ok && sp.To <= first {
 		// The peer may place the meeting a little earlier, and one slot without the mark would spoil its window.
 		return outcome.Skipped.If(sp.To > ch.Cluster.WindowFrom(ch.Cfg, first)-ch.Cfg.Slots(1))
 	}
@@ -93,8 +97,7 @@ func (ch *Channel) ResumeMarks(t *slots.Track, sp *slots.Span) outcome.Marks {
 	if before := t.Decided(sp.From - 1); before == nil || mayBeEdge(*before) || sp.To > sp.From+1 {
 		return 0
 	}
-	start, end := t.Ledger().Hole(from, sp.From)
-	return outcome.Resumes.If(start >= end && !slices.ContainsFunc(t.Ledger().Within(from, sp.From), mayBeEdge))
+	return outcome.Resumes.If(!t.LacksOutcome(from, sp.From) && !slices.ContainsFunc(t.Ledger().Within(from, sp.From), mayBeEdge))
 }
 
 // AwaitsSkips reports whether a range would lose its chance of Resumes by being decided now. It waits only for
@@ -103,6 +106,9 @@ func (ch *Channel) AwaitsSkips(t *slots.Track, sp *slots.Span) bool {
 	if !t.IsLead() {
 		return false
 	}
+	if last := ch.Cfg.End - 1; sp.From == last && ch.closesShort() {
+		return t.LacksOutcome(ch.Cluster.WindowFrom(ch.Cfg, last), last)
+	}
 	first, ok := ch.Resuming()
 	if !ok || sp.From < first {
 		// A starved store reads old uploads before the one at first, and one slot decided meanwhile would spoil the window.
@@ -110,8 +116,7 @@ func (ch *Channel) AwaitsSkips(t *slots.Track, sp *slots.Span) bool {
 		return !ok && first != 0 && sp.To < first && together < ch.Clock.BacklogTime()
 	}
 	recent := max(sp.From, ch.Slot()-ch.Cfg.Slots(2))
-	start, end := t.Ledger().Hole(ch.Cluster.WindowFrom(ch.Cfg, recent), sp.From)
-	return start < end
+	return t.LacksOutcome(ch.Cluster.WindowFrom(ch.Cfg, recent), sp.From)
 }
 
 // MayBeLeftOut reports whether the short window that is being agreed would not have slot n, whose bytes can then wait.

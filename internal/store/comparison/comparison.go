@@ -105,14 +105,19 @@ func (ch *Channel) AddTo(scene *policy.Scene, t *slots.Track, sp *slots.Span) {
 	scene.Evidence.Follow(scene.Pick)
 	scene.OwnCopy = sp.Val.OwnValue()
 	voters := ch.MembershipAt(n)
-	justMoved := n < voters.From+ch.Cfg.Slots(2) // a new voter has had no time to see that it is fed
+	var mayBeFed outcome.SiteSet // sites that have had no time to see that they are
+	if justMoved := n < voters.From+ch.Cfg.Slots(2); justMoved {
+		mayBeFed = outcome.AllSites
+	} else if scene.Evidence.Opens && !scene.Overdue {
+		mayBeFed = scene.Evidence.Expected
+	}
 	for site := range outcome.Site(outcome.Sites) {
 		stated := ch.supply.StatedBy(voters.Peers[site])
 		if site == ch.Site {
 			stated = ch.supply.OwnStatus()
 		}
 		scene.Peers[site].Incomplete = ch.supply.Of(t).BringsNone(site, n)
-		scene.Peers[site].HasInput = justMoved || stated.HasInput
+		scene.Peers[site].HasInput = mayBeFed.Has(site) || stated.HasInput
 		if stated.KeepsUp {
 			scene.Evidence.KeepUp = scene.Evidence.KeepUp.With(site)
 		}
@@ -120,7 +125,7 @@ func (ch *Channel) AddTo(scene *policy.Scene, t *slots.Track, sp *slots.Span) {
 			scene.Evidence.Lag = scene.Evidence.Lag.With(site)
 		}
 	}
-	scene.Peers[ch.Site].HasInput = justMoved || ch.supply.Delivering()
+	scene.Peers[ch.Site].HasInput = mayBeFed.Has(ch.Site) || ch.supply.Delivering()
 	// Evidence of another track shows that a site is making the slot, sooner than its status can.
 	made, _ := ch.book.Made(n)
 	for site := range outcome.Site(outcome.Sites) {
@@ -156,7 +161,8 @@ func (ch *Channel) HasSuspect(t *slots.Track, n timeline.Slot) bool {
 	if c == nil {
 		return false
 	}
-	beatsAnother := c.Beats(ch.Site, (ch.Site+1)%outcome.Sites) || c.Beats(ch.Site, (ch.Site+2)%outcome.Sites)
+	a, b := ch.Site.Others()
+	beatsAnother := c.Beats(ch.Site, a) || c.Beats(ch.Site, b)
 	return beatsAnother || c.Suspect(0) || c.Suspect(1) || c.Suspect(2)
 }
 
@@ -191,7 +197,7 @@ func (ch *Channel) fate(k evidence.Key) evidence.Fate {
 }
 
 // LostLately reports whether this site should eject itself as a sender, so that the winner's bytes cross while they are made.
-func (ch *Channel) LostLately() bool { return ch.penalty.Holds(ch.Clock.Now.Mono) }
+func (ch *Channel) LostLately() bool { return ch.penalty.Applies(ch.Clock.Now.Mono) }
 
 // Accounts returns one for each track that has evidence in slot n.
 func (ch *Channel) Accounts(n timeline.Slot) (accounts []evidence.Account) {

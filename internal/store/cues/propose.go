@@ -1,8 +1,6 @@
 package cues
 
 import (
-	"slices"
-
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/cue"
@@ -25,7 +23,7 @@ func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) outcome.Cues {
 	ch.cues.Follow(cue.TurnsOf(ch.Cfg, ch.anchors))
 	ch.cues.Await(ch.anchors.Slips())
 	to := ch.Cfg.Segment.Times(sp.To)
-	own := ch.listable(ch.cues.Propose(ch.Cfg.Segment.Times(sp.From), to, fixed))
+	own := ch.cues.Propose(ch.Cfg.Segment.Times(sp.From), to, fixed)
 	if fixed.Next != 0 || !ch.gate.Writes(outcome.Recorded) { // only the newest slot's announcements are read
 		return own
 	}
@@ -87,12 +85,4 @@ func lastVote(r *slots.Range) (cues outcome.Cues, voted bool) {
 		}
 	}
 	return cues, voted
-}
-
-// listable leaves out messages while an older packager would list them as breaks.
-func (ch *Channel) listable(cues outcome.Cues) outcome.Cues {
-	if ch.gate.Writes(outcome.Presented) {
-		return cues
-	}
-	return cue.Pack(slices.DeleteFunc(cue.Unpack(cues), cue.Break.IsMessage))
 }

@@ -101,6 +101,7 @@ func (b *Book) Case(k Key, active uint8, perSegment int64) *Case {
 	b.nameRecodings(c, k.Slot, perSegment)
 	// After a break in every site's input, each is expected as it was before the break.
 	// One that trails by more than live may is expected no longer.
+	c.Opens = t.slots.At(k.Slot-1) == nil
 	last := k.Slot - 1
 	if i := t.slots.Search(k.Slot); i > 0 {
 		last = t.slots[i-1].From
@@ -166,9 +167,9 @@ func (b *Book) count(k Key, fate Fate, sc *Scene) (lost bool) {
 	if !own.Stated() || stated < 2 {
 		return false
 	}
-	peer, third := c.Set[(sc.Me+1)%outcome.Sites], c.Set[(sc.Me+2)%outcome.Sites]
+	peer, third := sc.Me.Others()
 	b.liken(t, k.Slot, &c.Set, sc)
-	if own.SamePayload(peer) || own.SamePayload(third) {
+	if own.SamePayload(c.Set[peer]) || own.SamePayload(c.Set[third]) {
 		t.otherStream = false
 	} else if place.Reason == Outvoted && own.Size >= best.Size {
 		t.otherStream = true
@@ -192,7 +193,8 @@ func (b *Book) liken(t *track, n timeline.Slot, set *Set, sc *Scene) {
 	if isOfPictures(own) {
 		history = &b.pictures
 	}
-	history.compare(n, sc.Milliseconds, own, set[(sc.Me+1)%outcome.Sites], set[(sc.Me+2)%outcome.Sites])
+	peer, third := sc.Me.Others()
+	history.compare(n, sc.Milliseconds, own, set[peer], set[third])
 }
 
 // likenClosed does so for slots that were closed before all evidence had come. Otherwise a site would never learn

@@ -18,6 +18,7 @@ type Case struct {
 
 	Expected outcome.SiteSet // sites that have lately stated evidence, or have not yet had the time to
 	Latest   Set             // what each of those said last
+	Opens    bool            // no site has stated any of the slot before, as at a channel's start or after a break in every input
 
 	// By the sites' statuses.
 	KeepUp outcome.SiteSet // their encoders have begun each slot in time for it to be listed

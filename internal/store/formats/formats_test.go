@@ -61,13 +61,11 @@ func TestAnotherSitesAnnouncementIsARivalForOneWindow(t *testing.T) {
 	}
 }
 
-func TestADecreeNamesTheRecordOnlyOnceTheGateIsOpen(t *testing.T) {
+func TestADecreeNamesTheRecord(t *testing.T) {
 	_, track := newTrack(t)
-	var before, after policy.Scene
-	track.Present(track.RangeOf(slotstest.First), &before)
-	track.ch.gate.OpenTo(outcome.Presented)
-	track.Present(track.RangeOf(slotstest.First), &after)
-	if !before.Record.IsZero() || !presentation.Is(track.Init(after.Record)) {
-		t.Errorf("it names %v before, and %v after", before.Record, after.Record)
+	var scene policy.Scene
+	track.Present(track.RangeOf(slotstest.First), &scene)
+	if !presentation.Is(track.Init(scene.Record)) {
+		t.Errorf("it names %v", scene.Record)
 	}
 }

@@ -22,9 +22,6 @@ type inForce struct {
 }
 
 func (ch *Channel) inForceIn(from, to timeline.Slot) inForce {
-	if !ch.gate.Writes(outcome.Corrected) {
-		return inForce{keys: ch.keys.In(from, to).AsPresented(), blackouts: ch.blackouts.In(from, to)}
-	}
 	f := inForce{keys: ch.keys.In(from, to), blackouts: ch.blackouts.In(from, to), bitrates: ch.Cfg.ChangedBitrates(from), version: ch.gate.Version()}
 	if !ch.gate.Writes(outcome.Recorded) {
 		return f

@@ -12,7 +12,7 @@ import (
 // segment's next media, and isNext says so. Where the format stays they name the very init segment that came last, so that the map stays too.
 func (t *Track) besideParts(from, to timeline.Slot, f presentation.Format) (_ presentation.Format, isNext bool) {
 	cfg := t.ch.Cfg
-	if !cfg.HasParts() || !t.ch.gate.Writes(outcome.Corrected) {
+	if !cfg.HasParts() {
 		return f, false
 	}
 	if last, known := t.formatOfCopy(t.publishedInitBefore(from)); known && last.Alike(f) {

@@ -50,7 +50,7 @@ func (ch *Channel) addFormat(f presentation.Format) {
 // A format that it noted now would pass for one that began in slot n, and would start a DASH Period.
 // A store that is reading its own ledger at a start has no memberships yet, and awaits nothing.
 func (ch *Channel) awaitsRecord(n timeline.Slot) bool {
-	return !ch.presenting.merged && ch.gate.Writes(outcome.Presented) && len(ch.Memberships) > 0 && voterset.IsSuccessor(ch.MembershipAt(n).VoterSet)
+	return !ch.presenting.merged && len(ch.Memberships) > 0 && voterset.IsSuccessor(ch.MembershipAt(n).VoterSet)
 }
 
 // MergeRecord takes bytes that have come among a track's init segments.
@@ -122,7 +122,7 @@ func (t *Track) Present(sp *slots.Span, scene *policy.Scene) {
 		marks, gapInit := t.gapIn(sp.From, sp.To)
 		scene.Marks, scene.GapInit = scene.Marks|marks, gapInit
 	}
-	if t.IsLead() && ch.gate.Writes(outcome.Presented) {
+	if t.IsLead() {
 		scene.Record = ch.saveRecord(sp.From, sp.To)
 		scene.Outdated = t.outdatedOffers(sp)
 	}
@@ -174,7 +174,7 @@ func (t *Track) AdmitsPart(p *health.Peer, m *wire.Part) bool {
 // TellRecord adds this store's record to a part that may lead to a gap. It sends ahead any record that the part names, once.
 func (t *Track) TellRecord(p *health.Peer, part *wire.Part) {
 	ch := t.ch
-	if part.Record.Stage != paxos.Waiting && !part.Record.Offered() && !t.IsText() && max(p.Versions.Reads, ch.gate.Version()) >= outcome.Presented {
+	if part.Record.Stage != paxos.Waiting && !part.Record.Offered() && !t.IsText() {
 		ch.noteDeclared(part.From)
 		part.Presentation, part.LastCopy = ch.saveRecord(part.From, part.To), t.lastCopyBefore(part.From)
 	}
@@ -190,17 +190,16 @@ func (t *Track) TellRecord(p *health.Peer, part *wire.Part) {
 }
 
 // LearnNames follows a new outcome. It asks for what that names, or sends it ahead to the packagers, who would have to ask.
-// It reports whether the names are news.
-func (t *Track) LearnNames(n timeline.Slot, names outcome.Names) bool {
+func (t *Track) LearnNames(n timeline.Slot, names outcome.Names) {
 	t.noteFirstKeys(n, names.Record())
 	if names.IsZero() || names == t.inits.lastNames {
-		return false
+		return
 	}
 	if !t.HoldNamed(nil, names) {
 		for _, p := range t.ch.MembershipAt(n).Peers {
 			t.HoldNamed(p, names)
 		}
-		return true
+		return
 	}
 	for d := range names.Each {
 		if last := t.inits.lastNames; d != last.GapInit() && d != last.Record() && d != t.ch.presenting.ahead.digest {
@@ -209,5 +208,4 @@ func (t *Track) LearnNames(n timeline.Slot, names outcome.Names) bool {
 	}
 	t.notePublishedKeys(names.Record())
 	t.inits.lastNames = names
-	return true
 }

@@ -23,7 +23,6 @@ func (t *Track) proposedRecord(n timeline.Slot) []byte {
 func TestANewVoterThatSeesMediaBeforeTheRecordProposesTheSameRecord(t *testing.T) {
 	voter := func(successions uint64, firstMedia timeline.Slot) *Track {
 		r, track := newTrack(t)
-		track.ch.gate.OpenTo(outcome.Presented)
 		r.Memberships[0].VoterSet = voterset.First(1, [outcome.Sites]uint64{}).Number + successions
 		r.Cfg.Tracks[0].Width, r.Cfg.Tracks[0].Height = 640, 360
 		init := slate.Track{Grid: r.Cfg.Tracks[0].Grid, Width: 640, Height: 360}.Init()
@@ -45,13 +44,8 @@ func TestANewVoterThatSeesMediaBeforeTheRecordProposesTheSameRecord(t *testing.T
 
 func TestARecordHasBitratesOnlyFromTheirChange(t *testing.T) {
 	r, track := newTrack(t)
-	track.ch.gate.OpenTo(outcome.Presented)
 	const change = slotstest.First + 5
 	r.Cfg.Tracks[0].Bitrate, r.Cfg.Changes = 100, []config.Change{{From: change, Bitrates: [config.MaxTracks]int64{400}}}
-	if held, _ := presentation.Decode(track.proposedRecord(change)); held.Corrected() || held.Bitrates != nil {
-		t.Errorf("before the gate opens, it has version %d and the bitrates %d", held.Version, held.Bitrates)
-	}
-	track.ch.gate.OpenTo(outcome.Corrected)
 	for _, n := range []timeline.Slot{change, change - 1, change + 1} {
 		record, err := presentation.Decode(track.proposedRecord(n))
 		if err != nil || slices.Equal(record.Bitrates, []int64{400}) != (n >= change) || (record.Bitrates == nil) != (n < change) {

@@ -22,7 +22,7 @@ type lastReading struct {
 // names it, since a slow site only ever repeats the others' offers.
 func (ch *Channel) NoteAhead(ahead time.Duration) {
 	last, record := ch.presenting.lastReading, &ch.presenting.record
-	if !ch.gate.Writes(outcome.Corrected) || ch.Clock.RanSince(last.at) < ch.Segment {
+	if ch.Clock.RanSince(last.at) < ch.Segment {
 		return
 	}
 	n := max(ch.AiredBelow(), ch.Cfg.First)

@@ -16,13 +16,9 @@ import (
 
 // trackFormats spares a track from working the same thing out for every slot.
 type trackFormats struct {
-	noted    presentation.Format          // of the last media that was decided
-	copies   []formatOfInit               // of the last few init segments that copies named
-	peers    [outcome.Sites]wire.LastCopy // the newest that each has named
-	numbered struct {
-		of     outcome.Digest
-		format slate.Format
-	}
+	noted  presentation.Format          // of the last media that was decided
+	copies []formatOfInit               // of the last few init segments that copies named
+	peers  [outcome.Sites]wire.LastCopy // the newest that each has named
 }
 
 // noteDeclared records what the cluster file declares for slot n, where the record does not meet it.
@@ -38,7 +34,7 @@ func (ch *Channel) noteDeclared(n timeline.Slot) {
 		}
 		declared, from := cfg.FormatAt(i, n), cfg.FormatSince(i, n)
 		was, _ := ch.presenting.record.At(i, from)
-		f, err := ch.under(was, i, declared)
+		f, err := was.Under(&ch.Cfg.Tracks[i], declared)
 		if err != nil || f.Digest == was.Digest {
 			continue
 		}
@@ -48,15 +44,6 @@ func (ch *Channel) noteDeclared(n timeline.Slot) {
 		}
 		ch.addFormat(f)
 	}
-}
-
-// under is Format.Under, as far as the version gate allows.
-func (ch *Channel) under(f presentation.Format, track int, declared config.Format) (presentation.Format, error) {
-	f, err := f.Under(&ch.Cfg.Tracks[track], declared)
-	if err != nil || !f.Parsed.TenBitSlate || ch.gate.Writes(outcome.Corrected) {
-		return f, err
-	}
-	return presentation.NewFormat(ch.Cfg, track, f.From, f.Source, cmaf.WithEightBitSlate(f.Init))
 }
 
 // noteAgreement records a format that two sites' encoders announce, for a track that is yet to have media. One site's word
@@ -79,7 +66,7 @@ func (t *Track) noteAgreement() {
 			continue
 		}
 		for _, other := range heard {
-			agreed, err := ch.under(other, index, declared) // an announcement does not say how late it will be
+			agreed, err := other.Under(&ch.Cfg.Tracks[index], declared) // an announcement does not say how late it will be
 			if err == nil && f.Alike(other) {
 				ch.addFormat(agreed)
 			}
@@ -146,25 +133,11 @@ func (t *Track) gapIn(n, to timeline.Slot) (outcome.Marks, outcome.Digest) {
 	if known {
 		f, opensMedia = t.besideParts(n, to, t.afterBacklog(n, f))
 	}
-	gated := ch.gate.Writes(outcome.Presented)
-	// Peers of an older release have given a new store no record, so it cannot tell what came before its membership.
-	unfed := !opensMedia && !t.isFedBy(n) && (gated || ch.MembershipAt(n).VoterSet == 0)
+	unfed := !opensMedia && !t.isFedBy(n)
 	marks := outcome.Unfed.If(unfed)
 	marks |= outcome.Dated.If(!unfed && ch.Cfg.External && ch.Cfg.HasParts())
-	switch {
-	case !known || f.Source == presentation.Assumed && !unfed: // it is like the track's first media
-	case gated:
-		return marks, f.Digest
-	case ch.Cfg.External && (unfed || ch.Cfg.EverSlate()):
-		marks |= outcome.SlateIn(uint8(t.numberOf(f)))
+	if !known || f.Source == presentation.Assumed && !unfed { // it is like the track's first media
+		return marks, outcome.Digest{}
 	}
-	return marks, outcome.Digest{}
-}
-
-func (t *Track) numberOf(f presentation.Format) slate.Format {
-	last := &t.formats.numbered
-	if last.of != f.Digest {
-		last.of, last.format = f.Digest, presentation.Slate(&t.ch.Cfg.Tracks[t.Index], f.Parsed).Format()
-	}
-	return last.format
+	return marks, f.Digest
 }

@@ -93,8 +93,8 @@ type Word struct {
 	Delivers bool // fetching from it has not failed for long
 	Crossing bool // its copy is on its way over a link that is delivering
 
-	// Spared says that it would have been given up earlier, had two sites had room. The slot is then no outage's.
-	Spared bool
+	// Reprieved says that it would have been given up earlier, had two sites had room. The slot is then no outage's.
+	Reprieved bool
 }
 
 // Empty reports whether the site has said that it has nothing to give.
@@ -104,20 +104,20 @@ func (w *Word) Empty() bool {
 
 // Limits are the waits. Package policy has their values and reasons.
 type Limits struct {
-	Patience      time.Duration // for a silent site, once the slot is overdue
-	LastDeadline  time.Duration // how late a live slot may be when a healthy pair gives it up
-	Comeback      time.Duration // after two sites meet, for copies that encoders have kept
-	Rejoin        time.Duration // after two sites meet, for the other links
-	PresumedDown  time.Duration
-	WaitForSite   time.Duration
-	LongestHoldUp time.Duration // takes its place while full disks refuse live until the slot is decided
-	Suspect       time.Duration // how long before its death a site may last have been heard
+	Patience     time.Duration // for a silent site, once the slot is overdue
+	LastDeadline time.Duration // how late a live slot may be when a healthy pair gives it up
+	Comeback     time.Duration // after two sites meet, for copies that encoders have kept
+	Rejoin       time.Duration // after two sites meet, for the other links
+	PresumedDown time.Duration
+	WaitForSite  time.Duration
+	LongestBlock time.Duration // takes its place while full disks refuse live until the slot is decided
 }
 
 // others returns the two sites that are not this one.
 func (c *Case) others() [2]outcome.Site {
-	return [...]outcome.Site{(c.Me + 1) % outcome.Sites, (c.Me + 2) % outcome.Sites}
+	a, b := c.Me.Others()
+	return [...]outcome.Site{a, b}
 }
 
 // partner returns the site with which this one would do without the given one.
-func (c *Case) partner(without outcome.Site) *Site { return &c.Sites[0+1+2-c.Me-without] }
+func (c *Case) partner(without outcome.Site) *Site { return &c.Sites[c.Me.Third(without)] }

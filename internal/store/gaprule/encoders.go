@@ -14,25 +14,9 @@ func (s *Site) OnTime() bool {
 	return s.Live && (s.Encoder == wire.EncoderOnTime || s.Encoder == wire.EncoderLagging)
 }
 
-// hasNoCopy reports whether a site has said so.
-func (s *Site) hasNoCopy() bool { return s.Stage == paxos.NoCopy || s.Stage == paxos.GivenUp }
-
-// OnTimeSites returns the peers whose encoders are on time: those that lack the slot, and those that have yet to say so.
-//
-// A live slot passes over this site's silent encoder if some peer lacks it, since otherwise every encoder may be short
-// of processors. An old one does so only if none has yet to speak, since that one may be working off a backlog.
-func (c *Case) OnTimeSites() (lacking, pending outcome.SiteSet) {
-	for _, site := range c.others() {
-		switch peer := &c.Sites[site]; {
-		case !peer.OnTime():
-		case peer.hasNoCopy():
-			lacking = lacking.With(site)
-		default:
-			pending = pending.With(site)
-		}
-	}
-	return lacking, pending
-}
+// LacksOnTime reports whether a site has no copy though its encoder is on time. A live slot passes over another site's
+// silent encoder only then, since otherwise every encoder may be short of processors.
+func (s *Site) LacksOnTime() bool { return s.OnTime() && s.Stage.SaysNoCopy() }
 
 // HasOnlyEncoder reports whether a peer in reach still waits for an encoder that stalls or lags, while the other two sites have
 // none on time either. Giving its slots up would then put nothing but gaps on air.

@@ -14,8 +14,8 @@ type Room struct {
 	ShortFor, Wait time.Duration
 	// SpanOver says that the slot's archive span has ended, and is the next to be archived. Full disks give their last room to the first undecided span alone.
 	SpanOver bool
-	// HoldsUpFor is how long such a span has kept live slots off the disks, whose last room is reserved for it.
-	HoldsUpFor time.Duration
+	// BlocksFor is how long such a span has kept live slots off the disks, whose last room is reserved for it.
+	BlocksFor time.Duration
 }
 
 // OutOfRoom reports whether no two of the disks in reach could save a slot. That takes one with room for its encoder's
@@ -37,13 +37,13 @@ func (j *judge) lacksRoom(peer *Site) bool {
 
 // outlastsEncoders reports whether an absent site has kept live off the disks for so long that encoders would come to drop it.
 func (j *judge) outlastsEncoders(peer *Site) bool {
-	return j.absent(peer) && j.Room.HoldsUpFor > 0 && j.over(min(j.Room.HoldsUpFor, peer.Silent), j.LongestHoldUp)
+	return j.absent(peer) && j.Room.BlocksFor > 0 && j.over(min(j.Room.BlocksFor, peer.Silent), j.LongestBlock)
 }
 
-// holdsUpRoom reports whether waiting for a site would cost later slots. It does not while two stores take every
+// blocksRoom reports whether waiting for a site would cost later slots. It does not while two stores take every
 // copy, or one of the pair does and is being fed: that one keeps whatever comes meanwhile. Nor does it while the site's encoder
 // goes on sending, since a store lends a copy that it has no room for.
-func (j *judge) holdsUpRoom(site outcome.Site) bool {
+func (j *judge) blocksRoom(site outcome.Site) bool {
 	if j.mayYetLend(&j.Sites[site]) {
 		return false
 	}

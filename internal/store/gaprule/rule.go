@@ -54,7 +54,8 @@ func (j *judge) stage() paxos.Stage {
 	for _, site := range j.others() {
 		why := j.Peers[site]
 		lastHope := why.Waits() && j.Sites[site].Live && j.partner(site).Empty()
-		if lastHope && (j.Aged || why == JustMet || why == NoRoom) || why == SlowDisks {
+		mayBeResent := why == JustMet || why == NoRoom
+		if lastHope && (j.Aged || mayBeResent) || why == SlowDisks {
 			return paxos.NoCopy
 		}
 		// The partner would follow after a whole Rejoin, and must hear of this first.
@@ -118,14 +119,14 @@ func (j *judge) await(site outcome.Site) Reason {
 	why := j.awaitWithRoom(site)
 	switch {
 	case j.Aged && j.outlastsEncoders(peer):
-		return HoldsUpRoom
+		return BlocksRoom
 	case j.lacksRoom(peer):
 		if !why.Waits() {
-			j.Spared = j.Spared.With(site)
+			j.Reprieved = j.Reprieved.With(site)
 		}
 		return NoRoom
-	case why.Waits() && peer.Spared && j.Aged && j.holdsUpRoom(site):
-		return HoldsUpRoom
+	case why.Waits() && peer.Reprieved && j.Aged && j.blocksRoom(site):
+		return BlocksRoom
 	}
 	return why
 }
@@ -152,12 +153,12 @@ func (j *judge) awaitWithRoom(site outcome.Site) Reason {
 		return j.awaitForLive(site)
 	}
 	// A drop-out that one site saw may have been on its own path, so the third is waited for all the same.
-	// A slot that was spared has had that site's last deadline already, and has waited only for room.
+	// A slot that was reprieved has had that site's last deadline already, and has waited only for room.
 	peer := &j.Sites[site]
 	if !j.absent(peer) {
 		return MediaWins
 	}
-	hadItsTime := peer.Spared && j.over(peer.Missed, j.PresumedDown)
+	hadItsTime := peer.Reprieved && j.over(peer.Missed, j.PresumedDown)
 	if (hadItsTime || j.partner(site).Stage == paxos.GivenUp) && j.over(peer.Silent, j.Rejoin) {
 		return DropOut
 	}
@@ -169,7 +170,8 @@ func (j *judge) awaitWithRoom(site outcome.Site) Reason {
 func (j *judge) awaitForLive(site outcome.Site) Reason {
 	peer, partner := &j.Sites[site], j.partner(site)
 	waited, outlived := j.waited(peer), peer.Unheard < j.Late
-	mayBeResending := (peer.Live || outlived && peer.Unheard < partner.MetFor) && peer.Stage == paxos.Waiting && !peer.Offered
+	wasHeard := peer.Live || outlived && peer.Unheard < partner.MetFor
+	mayBeResending := wasHeard && peer.Stage == paxos.Waiting && !peer.Offered
 	switch {
 	case !peer.Live && j.over(min(waited, peer.Unheard), j.PresumedDown):
 		return PresumedDown
@@ -183,7 +185,7 @@ func (j *judge) awaitForLive(site outcome.Site) Reason {
 		return LiveIsLate
 	case j.HasOnlyEncoder(site):
 		return NoEncoderOnTime
-	case peer.Spared && !peer.Offered && !peer.Lent && j.mayYetLend(peer) && !j.hasRoomyPair():
+	case peer.Reprieved && !peer.Offered && !peer.Lent && j.mayYetLend(peer) && !j.hasRoomyPair():
 		return NoRoom // the pause is not over for this slot
 	case peer.Live && peer.Offered && j.over(peer.MetFor, j.Rejoin):
 		return NotDelivered // its failing has taken a Patience already

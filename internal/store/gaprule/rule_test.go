@@ -33,7 +33,7 @@ func newCase(late time.Duration, edits ...edit) *Case {
 	c := &Case{
 		Slot: Slot{Number: slot, Late: late, Overdue: late >= deadline, OverdueFor: max(late-deadline, 0)},
 		Limits: Limits{
-			Patience: s, LastDeadline: 4750 * ms, Comeback: 3500 * ms, Rejoin: 2 * s, PresumedDown: 10 * s, WaitForSite: 5 * time.Minute, LongestHoldUp: 45 * s, Suspect: 200 * ms,
+			Patience: s, LastDeadline: 4750 * ms, Comeback: 3500 * ms, Rejoin: 2 * s, PresumedDown: 10 * s, WaitForSite: 5 * time.Minute, LongestBlock: 45 * s,
 		},
 	}
 	for i := range c.Sites {
@@ -81,8 +81,8 @@ func slow(site outcome.Site) edit {
 	return func(c *Case) { c.Sites[site].SlowDisk = true }
 }
 
-func holdsUpLive(d time.Duration) edit {
-	return func(c *Case) { c.Room.HoldsUpFor = d }
+func blocksLive(d time.Duration) edit {
+	return func(c *Case) { c.Room.BlocksFor = d }
 }
 
 func outOfRoom(since time.Duration) edit {
@@ -92,7 +92,7 @@ func outOfRoom(since time.Duration) edit {
 func aged(c *Case)       { c.Aged = true }
 func overloaded(c *Case) { c.Overloaded = true }
 func liveIsLate(c *Case) { c.LiveIsLate = true }
-func spared(c *Case)     { c.Aged, c.Room.SpanOver, c.Sites[third].Spared = true, true, true }
+func reprieved(c *Case)  { c.Aged, c.Room.SpanOver, c.Sites[third].Reprieved = true, true, true }
 func subtitles(c *Case)  { c.Subtitles, c.PicturesDecided = true, true }
 func failing(c *Case)    { c.Sites[third].Offered, c.Sites[third].Delivers = true, false }
 func crossing(c *Case)   { c.Sites[third].Crossing = true }
@@ -144,22 +144,22 @@ var table = []struct {
 	{"full-stores-agree-on-gaps", "no two disks have room", newCase(10*s, outOfRoom(20*s), agreed), NoRoom, 3500 * ms, false},
 	{"full-stores-agree-on-gaps", "it fell silent before it could say that it is full", newCase(10*s, outOfRoom(18*s), away(20*s), agreed), NoRoom, 3500 * ms, false},
 	{"full-stores-agree-on-gaps", "it said so, and went", newCase(10*s, outOfRoom(s), away(20*s), disks(wire.Shut, wire.Shut, wire.Shut)), NoRoom, 3500 * ms, false},
-	{"full-stores-agree-on-gaps", "room is back at one store", newCase(40*s, spared, disks(wire.Roomy, wire.FetchesOnly, wire.FetchesOnly)), MediaWins, 263 * s, false},
-	{"full-stores-agree-on-gaps", "but its encoder is silent", newCase(40*s, spared, disks(wire.Roomy, wire.FetchesOnly, wire.FetchesOnly), func(c *Case) { c.Sites[me].Encoder = wire.EncoderSilent }), HoldsUpRoom, 0, false},
-	{"full-stores-agree-on-gaps", "the holder is being sent copies to lend", newCase(40*s, spared, disks(wire.Pressed, wire.Pressed, wire.Shut), func(c *Case) { c.Sites[third].Encoder = wire.EncoderRefused }), MediaWins, 263 * s, false},
+	{"full-stores-agree-on-gaps", "room is back at one store", newCase(40*s, reprieved, disks(wire.Roomy, wire.FetchesOnly, wire.FetchesOnly)), MediaWins, 263 * s, false},
+	{"full-stores-agree-on-gaps", "but its encoder is silent", newCase(40*s, reprieved, disks(wire.Roomy, wire.FetchesOnly, wire.FetchesOnly), func(c *Case) { c.Sites[me].Encoder = wire.EncoderSilent }), BlocksRoom, 0, false},
+	{"full-stores-agree-on-gaps", "the holder is being sent copies to lend", newCase(40*s, reprieved, disks(wire.Pressed, wire.Pressed, wire.Shut), func(c *Case) { c.Sites[third].Encoder = wire.EncoderRefused }), MediaWins, 263 * s, false},
 	{"wait-for-room-stalls-live", "it went with room, long before", newCase(10*s, outOfRoom(5*s), away(20*s), agreed), PresumedDown, 0, true},
-	{"wait-for-room-stalls-live", "a slot that waited for room is no outage's", newCase(long, spared, away(10*s)), DropOut, 0, false},
+	{"wait-for-room-stalls-live", "a slot that waited for room is no outage's", newCase(long, reprieved, away(10*s)), DropOut, 0, false},
 	{"exhausted-disks-give-up-a-loan", "the holder has restarted, and is being sent a live slot again", newCase(8*s, agreed, disks(wire.Roomy, wire.Pressed, wire.Pressed), func(c *Case) {
-		c.Sites[third].Spared, c.Sites[third].Encoder = true, wire.EncoderRefused
+		c.Sites[third].Reprieved, c.Sites[third].Encoder = true, wire.EncoderRefused
 	}), NoRoom, Indefinitely, false},
 	{"exhausted-disks-give-up-a-loan", "there is no room for its loan", newCase(8*s, agreed, disks(wire.Shut, wire.Shut, wire.Pressed), func(c *Case) {
 		c.Sites[third].Lent, c.Sites[third].Delivers = true, true
 	}), NoRoom, Indefinitely, false},
-	{"absent-site-holds-the-reserve", "full disks have just begun to refuse live", newCase(long, aged, away(time.Minute), holdsUpLive(5*s)), MediaWins, 40 * s, false},
-	{"absent-site-holds-the-reserve", "they have for long", newCase(long, aged, away(time.Minute), holdsUpLive(45*s), agreed), HoldsUpRoom, 0, true},
-	{"absent-site-holds-the-reserve", "but the site has only just gone", newCase(long, aged, away(5*s), holdsUpLive(long)), MediaWins, 40 * s, false},
+	{"absent-site-holds-the-reserve", "full disks have just begun to refuse live", newCase(long, aged, away(time.Minute), blocksLive(5*s)), MediaWins, 40 * s, false},
+	{"absent-site-holds-the-reserve", "they have for long", newCase(long, aged, away(time.Minute), blocksLive(45*s), agreed), BlocksRoom, 0, true},
+	{"absent-site-holds-the-reserve", "but the site has only just gone", newCase(long, aged, away(5*s), blocksLive(long)), MediaWins, 40 * s, false},
 	{"nearly-full-pair-stalls-at-a-gap", "the pair still saves slots", newCase(5*s, disks(wire.Roomy, wire.FetchesOnly, wire.Shut), agreed), TimeWins, 0, true},
-	{"spared-slot-of-a-hung-encoder", "only the third has room", newCase(40*s, spared, disks(wire.Pressed, wire.Pressed, wire.Roomy), agreed), HoldsUpRoom, 0, true},
+	{"spared-slot-of-a-hung-encoder", "only the third has room", newCase(40*s, reprieved, disks(wire.Pressed, wire.Pressed, wire.Roomy), agreed), BlocksRoom, 0, true},
 
 	{"trailing-subtitles-hold-pictures", "their wait is over", newCase(300*ms, subtitles, agreed), NoSubtitles, 0, true},
 	{"subtitles-given-up-too-soon", "the pictures are undecided", newCase(300*ms, func(c *Case) { c.Subtitles = true }, agreed), BeforeDeadline, 0, false},
@@ -207,11 +207,12 @@ func TestGivingUpIsTakenBackOnlyForASiteInReachThatLiveDoesNotWaitFor(t *testing
 func TestOnlyAStatedEncoderInReachCountsAsOnTime(t *testing.T) {
 	for state := range wire.EncoderRefused + 1 {
 		c := newCase(deadline, func(c *Case) { c.Sites[partner].Encoder, c.Sites[third].Encoder = state, state })
-		if lacking, pending := c.OnTimeSites(); lacking.Has(partner) != (state == wire.EncoderOnTime) || pending.Has(third) != lacking.Has(partner) {
-			t.Errorf("in state %d, sites %03b lack the slot and %03b have it pending", state, lacking, pending)
+		lacking, pending := c.Sites[partner], c.Sites[third]
+		if lacking.LacksOnTime() != (state == wire.EncoderOnTime) || pending.OnTime() != lacking.LacksOnTime() || pending.LacksOnTime() {
+			t.Errorf("in state %d, a site that lacks the slot counts: %t; one that has it pending is on time: %t", state, lacking.LacksOnTime(), pending.OnTime())
 		}
 	}
-	if _, pending := newCase(deadline, away(s)).OnTimeSites(); pending != 0 {
+	if newCase(deadline, away(s)).Sites[third].OnTime() {
 		t.Error("a site that is away is on time")
 	}
 }
@@ -226,7 +227,7 @@ func drawCase(r *rand.Rand) *Case {
 		c.Sites[i] = Site{
 			Status{wire.EncoderState(r.IntN(5)), wire.Fullness(r.IntN(4)), flip(), Progress{Until: slot + r.Int64N(2)}},
 			Contact{flip(), flip(), span(), span(), span(), span()},
-			Word{Stage: paxos.Stage(r.IntN(4)), Offered: flip(), Delivers: flip(), Crossing: flip(), Spared: flip()},
+			Word{Stage: paxos.Stage(r.IntN(4)), Offered: flip(), Delivers: flip(), Crossing: flip(), Reprieved: flip()},
 		}
 	}
 	c.Sites[me].Stage = paxos.Stage(r.IntN(3))
@@ -255,11 +256,11 @@ func TestNoSiteMakesAGapAloneAndThePeersOrderIsOfNoAccount(t *testing.T) {
 }
 
 func TestALoneSiteTakesBackGivingUpOnceTheSlotIsOldUnlessItWaitedOnlyForRoom(t *testing.T) {
-	for spared, want := range map[bool]paxos.Stage{false: paxos.NoCopy, true: paxos.GivenUp} {
+	for reprieved, want := range map[bool]paxos.Stage{false: paxos.NoCopy, true: paxos.GivenUp} {
 		c := newCase(time.Minute, says(me, paxos.GivenUp), aged, away(30*s))
-		c.Sites[third].Spared = spared
+		c.Sites[third].Reprieved = reprieved
 		if got := Decide(c).Stage; got != want {
-			t.Errorf("spared %t: the stage is %d", spared, got)
+			t.Errorf("spared %t: the stage is %d", reprieved, got)
 		}
 	}
 }

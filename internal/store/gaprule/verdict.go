@@ -20,8 +20,8 @@ type Verdict struct {
 	// Wait is how long the verdict stands if there is no news, or Indefinitely.
 	Wait time.Duration
 
-	Peers  [outcome.Sites]Reason // why each peer is waited for, or is not
-	Spared outcome.SiteSet       // the peers that are waited for only for want of room
+	Peers     [outcome.Sites]Reason // why each peer is waited for, or is not
+	Reprieved outcome.SiteSet       // the peers that are waited for only for want of room
 }
 
 // Indefinitely is the Wait of a verdict that only news can change.
@@ -56,7 +56,7 @@ const (
 	TimeWins
 	NotDelivered
 	DropOut
-	HoldsUpRoom
+	BlocksRoom
 	WaitedForSite
 	reasons
 )
@@ -81,7 +81,7 @@ var reasonTexts = [reasons]string{
 	TimeWins:           "two sites had no copy, and the third missed its last deadline",
 	NotDelivered:       "the only copy could not be fetched in time",
 	DropOut:            "two sites saw a drop-out, and the third was away",
-	HoldsUpRoom:        "full disks could not be emptied until the slot was decided",
+	BlocksRoom:         "full disks could not be emptied until the slot was decided",
 	WaitedForSite:      "two sites had no copy, and wait_for_site ran out for the third",
 }
 

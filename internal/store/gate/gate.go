@@ -14,23 +14,20 @@ import (
 
 // Gate is one store's version gate. Its zero value is closed. The store saves it whenever it opens.
 type Gate struct {
-	open outcome.Version // 0 stands for outcome.Ungated
+	open outcome.Version // never below outcome.OldestPeer in effect, whatever the disk says
 }
 
 // Code covers what is on disk.
 func (g *Gate) Code(c *codec.Coder) { codec.Uint(c, &g.open) }
 
 // Version returns the newest that the store may write.
-func (g *Gate) Version() outcome.Version { return max(g.open, outcome.Ungated) }
+func (g *Gate) Version() outcome.Version { return max(g.open, outcome.OldestPeer) }
 
 // Writes reports whether the store may put the fields of a version into outcomes. Once true, it stays so.
 func (g *Gate) Writes(v outcome.Version) bool { return g.Version() >= v }
 
 // Value returns what the store may record of a copy's.
 func (g *Gate) Value(v outcome.Value) outcome.Value {
-	if !g.Writes(outcome.Presented) {
-		v.Provenance = outcome.Provenance{}
-	}
 	if !g.Writes(outcome.Recorded) {
 		v.Keyframes = outcome.Keyframes{}
 	}

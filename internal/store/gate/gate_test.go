@@ -22,7 +22,7 @@ func TestAPeerThatIsNotHeardCountsAsOutdatedOnlyWhileTheGateIsClosed(t *testing.
 
 func TestTheGateNeverClosesNorOpensBeyondThisRelease(t *testing.T) {
 	var g Gate
-	changes := [...]bool{g.OpenTo(outcome.Newest + 1), g.OpenTo(outcome.Newest), g.OpenTo(outcome.Ungated)}
+	changes := [...]bool{g.OpenTo(outcome.Newest + 1), g.OpenTo(outcome.Newest), g.OpenTo(outcome.OldestPeer)}
 	if changes != [...]bool{false, true, false} || g.Version() != outcome.Newest {
 		t.Errorf("changes: %v; version: %d", changes, g.Version())
 	}

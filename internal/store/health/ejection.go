@@ -21,10 +21,10 @@ type Ejection struct {
 
 // Note takes a fault, and reports whether that is news. A grave one leaves the site of no use at all.
 func (e *Ejection) Note(now, first time.Duration, grave bool) (news bool) {
-	if !e.Holds(now) || now-e.LastFault > policy.FirstSuspicion {
+	if !e.Applies(now) || now-e.LastFault > policy.FirstSuspicion {
 		e.Since = now
 	}
-	if e.blameless && !e.Holds(now) {
+	if e.blameless && !e.Applies(now) {
 		e.Penalty, e.blameless = Penalty{}, false
 	}
 	news, e.LastFault = e.Impose(now, first), now
@@ -49,12 +49,12 @@ func (e *Ejection) Explains(other *Ejection) bool {
 // Penalty is a time for which a site is ejected. It doubles when the site is soon at fault again.
 type Penalty struct{ until, length time.Duration }
 
-// Holds reports whether the penalty lasts at that monotonic time.
-func (p *Penalty) Holds(now time.Duration) bool { return p.length > 0 && now < p.until }
+// Applies reports whether the penalty lasts at that monotonic time.
+func (p *Penalty) Applies(now time.Duration) bool { return p.length > 0 && now < p.until }
 
 // Impose starts the penalty, or prolongs it, and reports whether it is new.
 func (p *Penalty) Impose(now, first time.Duration) (news bool) {
-	switch news = !p.Holds(now); {
+	switch news = !p.Applies(now); {
 	case !news:
 	case p.length > 0 && now < p.until+p.length:
 		p.length = min(2*p.length, policy.LongestEjection)
@@ -74,6 +74,9 @@ func (p *Peer) judge() (news bool) {
 	grave := p.stalled || !p.Live()
 	queued := p.RoundTrip > p.pace.best+policy.LongQueue
 	now := p.clock.Now.Mono
+	if e := &p.Ejection; e.Applies(now) && p.silence() > policy.Quiet {
+		e.until = max(e.until, now+policy.FirstSuspicion) // it still stalls, so routes need not return to find that out
+	}
 	if !grave && !queued && p.silence() <= policy.Suspect {
 		p.soundAt = now
 		return false

@@ -65,8 +65,8 @@ func TestAStoreThatWasPausedBlamesNobodyAndTrustsNoOldEcho(t *testing.T) {
 	pass(c, time.Minute)
 	p.Hear(&wire.Header{Echo: echo}, true)
 	p.Review()
-	if p.Live() || p.Ejection.Holds(p.clock.Now.Mono) {
-		t.Errorf("live: %v; suspected: %v", p.Live(), p.Ejection.Holds(p.clock.Now.Mono))
+	if p.Live() || p.Ejection.Applies(p.clock.Now.Mono) {
+		t.Errorf("live: %v; suspected: %v", p.Live(), p.Ejection.Applies(p.clock.Now.Mono))
 	}
 }
 
@@ -75,7 +75,7 @@ func TestAPenaltyDoublesOnlyIfTheFaultSoonComesAgain(t *testing.T) {
 		var p Penalty
 		p.Impose(0, 10)
 		p.Impose(again, 10)
-		if !p.Holds(again+want-1) || p.Holds(again+want) {
+		if !p.Applies(again+want-1) || p.Applies(again+want) {
 			t.Errorf("after a second fault at %d it is %+v", again, p)
 		}
 	}

@@ -113,7 +113,7 @@ func (p *Peer) Hear(h *wire.Header, knowsUs bool) {
 	c, wasLive := p.clock, p.Live()
 	p.HeardAt, p.Echo, p.Uptime = c.Now.Mono, h.Sent, h.Uptime()
 	p.Starting, p.stalled, p.Overloaded, p.BacklogTime = h.Starting, h.Stalled, h.Behind, min(h.BacklogTime, policy.MaxBacklogTime)
-	p.Edition, p.Fullness, p.Versions, p.slowDisk = h.Edition, h.Fullness, h.Versions.Stated(), h.SlowDisk
+	p.Edition, p.Fullness, p.Versions, p.slowDisk = h.Edition, h.Fullness, h.Versions, h.SlowDisk
 	if !knowsUs || h.Echo < c.resumedAt || c.RanSince(h.Echo) > policy.EchoWithin+p.BacklogTime {
 		return
 	}

@@ -42,7 +42,7 @@ func (p *Peer) endSilence() {
 func (p *Peer) patience() time.Duration {
 	s, c := &p.silences, p.clock
 	isKnown := c.RanSince(p.LiveSince) >= policy.SilenceMemory
-	if !isKnown || s.costly || p.Overloaded || c.Overloaded() || s.tooSoon.Holds(c.Now.Mono) {
+	if !isKnown || s.costly || p.Overloaded || c.Overloaded() || s.tooSoon.Applies(c.Now.Mono) {
 		return policy.Suspect
 	}
 	return min(max(slices.Max(s.longest[:])*3/2, policy.SuspectPunctual), policy.Suspect)
@@ -72,7 +72,7 @@ func (p *Peer) ReviewQuiet() (changed bool) {
 	}
 	s := &p.silences
 	was, ready := s.quiet, p.Standing() == Ready
-	mayHedge := was || !s.hedgeRest.Holds(p.clock.Now.Mono)
+	mayHedge := was || !s.hedgeRest.Applies(p.clock.Now.Mono)
 	after := min(p.patience()*3/4, policy.Quiet)
 	s.quiet = ready && mayHedge && p.silence() > after && !p.Overloaded && !p.clock.Overloaded()
 	return ready && s.quiet != was

@@ -43,7 +43,7 @@ func (p *Peer) FetchesFailing() (since time.Duration, failing bool) {
 		return 0, false
 	}
 	y := &p.yield
-	return max(y.since, p.LiveSince), y.failed && y.began >= p.LiveSince && p.Ejection.Holds(p.clock.Now.Mono)
+	return max(y.since, p.LiveSince), y.failed && y.began >= p.LiveSince && p.Ejection.Applies(p.clock.Now.Mono)
 }
 
 // FetchesTrail reports whether the peer's bytes have just been coming slowly, and several times more so than another's.

@@ -45,7 +45,8 @@ func (e *entry) offer() wire.LateCopy {
 
 // isDueTo reports whether an archive is to be told of an entry. It is even once the entry is done, and then copies it from another region.
 func (e *entry) isDueTo(a Archive) bool {
-	canBeHad := (e.held || e.lent || e.done) && !e.copy.IsGap() && e.Verdict != Doubted
+	isSomewhere := e.held || e.lent || e.done
+	canBeHad := isSomewhere && !e.copy.IsGap() && e.Verdict != Doubted
 	return canBeHad && !slices.ContainsFunc(e.answers, func(given answer) bool { return given.Archive == a })
 }
 

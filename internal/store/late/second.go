@@ -15,6 +15,8 @@ const asksPerPeer, maxAskRounds = 3, 8
 
 func (e *entry) needsSecond() bool { return e.held && !e.Second && !e.hasSecond }
 
+func (e *entry) holdsSecond() bool { return e != nil && e.held && e.Second }
+
 func (e *entry) offerToSite() wire.LateOffer {
 	return wire.LateOffer{LateCopy: e.offer(), Unjudged: e.Verdict == Doubted}
 }
@@ -31,7 +33,7 @@ func (b *Book) ToSecond(key Key) (offer wire.LateOffer, round int, due bool) {
 
 // Unjudged returns the offer of a second copy that waits for its verdict. Any store that has the verdict answers with Judged.
 func (b *Book) Unjudged(key Key) (offer wire.LateOffer, waits bool) {
-	if e := b.find(key); e != nil && e.held && e.Second && e.Verdict == Doubted {
+	if e := b.find(key); e.holdsSecond() && e.Verdict == Doubted {
 		return e.offerToSite(), true
 	}
 	return offer, false
@@ -66,7 +68,8 @@ func OriginOf(offer *wire.LateOffer) Origin {
 // Rejudge gives a second copy the verdict that its first has had since.
 func (b *Book) Rejudge(key Key, offer *wire.LateOffer, now time.Duration) Actions {
 	e := b.find(key)
-	if e == nil || !e.held || !e.Second || e.copy.Value != offer.Value || offer.Unjudged || e.Verdict == OriginOf(offer).Verdict {
+	isJudged := e.holdsSecond() && e.copy.Value == offer.Value && !offer.Unjudged
+	if !isJudged || e.Verdict == OriginOf(offer).Verdict {
 		return Actions{}
 	}
 	judged := e.state

@@ -101,10 +101,10 @@ func (t *Track) scene(n timeline.Slot) late.Scene {
 func (t *Track) carryOut(n timeline.Slot, do late.Actions) {
 	k := t.ch.keeper
 	for _, c := range do.Retain {
-		t.Retain(n, slots.Copy(c))
+		t.Retain(n, c)
 	}
 	for _, c := range do.Free {
-		k.book.Free(slots.Copy(c))
+		k.book.Free(c)
 	}
 	k.save(do)
 }

@@ -120,7 +120,7 @@ func (t *Track) Unreadable(n timeline.Slot) {
 func (t *Track) Regain(n timeline.Slot, c slots.Copy) bool {
 	isMissed := t.ch.LateCopies.Misses(t.LateKey(n))
 	if isMissed {
-		t.carryOut(n, t.ch.LateCopies.Regain(t.LateKey(n), late.Copy(c), t.ch.Clock.Running()))
+		t.carryOut(n, t.ch.LateCopies.Regain(t.LateKey(n), c, t.ch.Clock.Running()))
 	}
 	return isMissed
 }

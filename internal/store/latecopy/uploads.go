@@ -65,7 +65,7 @@ func (t *Track) notePace(cfg *config.Channel, n timeline.Slot, behind time.Durat
 
 // ownOrigin returns that of a copy which this site's encoder has just uploaded.
 func (t *Track) ownOrigin(n timeline.Slot, flawed bool) late.Origin {
-	origin := late.Origin{Maker: outcome.SiteSet(0).With(t.ch.Site), Flawed: flawed}
+	origin := late.Origin{Maker: outcome.Only(t.ch.Site), Flawed: flawed}
 	if t.pace.Doubts(n) {
 		origin.Verdict = late.Doubted
 	}
@@ -96,7 +96,7 @@ func (t *Track) KeepArchived(cfg *config.Channel, n timeline.Slot, c slots.Copy,
 }
 
 func (t *Track) take(n timeline.Slot, c slots.Copy, origin late.Origin) {
-	t.carryOut(n, t.ch.LateCopies.Take(t.LateKey(n), late.Copy(c), origin, t.ch.Clock.Running()))
+	t.carryOut(n, t.ch.LateCopies.Take(t.LateKey(n), c, origin, t.ch.Clock.Running()))
 	t.offerToSite(n)
 }
 
@@ -111,7 +111,7 @@ func (ch *Channel) KeepUndecided() bool {
 			for _, c := range r.Val.Copies() {
 				origin := late.Origin{Unsure: true}
 				if c.Value == r.Val.OwnValue() {
-					origin.Maker, origin.Flawed = outcome.SiteSet(0).With(ch.Site), r.Val.Flaws[ch.Site] != 0
+					origin.Maker, origin.Flawed = outcome.Only(ch.Site), r.Val.Flaws[ch.Site] != 0
 				}
 				if !c.IsGap() && ch.LateCopies.NameOf(ch.ID) != "" && t.Init(c.Init) != nil {
 					t.take(r.From, c, origin)

@@ -10,10 +10,10 @@ import (
 	"lockstep/internal/store/slots"
 )
 
-// Testify fills in an answer. Slots below the low watermark, and those below heldUntil, which the store holds back from, count as voted on.
-func (ch *Channel) Testify(a wire.Answer, heldUntil timeline.Slot) wire.Answer {
+// Testify fills in an answer. Slots below the low watermark, and those below abstainsUntil, which the store abstains from, count as voted on.
+func (ch *Channel) Testify(a wire.Answer, abstainsUntil timeline.Slot) wire.Answer {
 	a.Clear = slices.Grow(a.Clear[:0], len(ch.Tracks))[:len(ch.Tracks)]
-	q, unknown := a.Question, max(ch.LowWatermark.Below, heldUntil)
+	q, unknown := a.Question, max(ch.LowWatermark.Below, abstainsUntil)
 	mayBeShort := ch.MayResumeFrom(q.Next) // holes a whole window apart would not break such a one
 	for i, t := range ch.Tracks {
 		absentBelow := t.VotedAbsentBelow()

@@ -10,8 +10,8 @@ import (
 
 const first = slotstest.First
 
-func ask(ch *Channel, heldUntil timeline.Slot) wire.Answer {
-	return ch.Testify(wire.Answer{Question: wire.Question{Next: first, Lease: true}}, heldUntil)
+func ask(ch *Channel, abstainsUntil timeline.Slot) wire.Answer {
+	return ch.Testify(wire.Answer{Question: wire.Question{Next: first, Lease: true}}, abstainsUntil)
 }
 
 func TestALeaseHoldsBackVotesFromItsSlotOnUntilItEnds(t *testing.T) {

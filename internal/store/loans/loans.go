@@ -92,7 +92,8 @@ func (b *Book) Tell(t *slots.Track, sp *slots.Span, scene *policy.Scene, pairHas
 		return false
 	}
 	scene.Due = min(scene.Due, scene.Now+policy.Chores)
-	isDue := r.PeersEmpty() || scene.Late >= scene.Segment/2 && (isLacked(sp) || pairHasRoom && isUnoffered(sp))
+	isNeeded := isLacked(sp) || pairHasRoom && isUnoffered(sp)
+	isDue := r.PeersEmpty() || isNeeded && scene.Late >= scene.Segment/2
 	if isDue {
 		r.Lent[r.Me] = b.Of(t, sp.From).Value
 	}

@@ -20,7 +20,7 @@ type Purpose int
 // Each is still taken when the one before is refused.
 const (
 	Backlog Purpose = iota // an upload that cannot be archived before earlier ones have come
-	HeldUp                 // any other copy that lies beyond an overdue, undecided span
+	Blocked                // any other copy that lies beyond an overdue, undecided span
 	Ingest
 	Repair   // a copy from a peer
 	Closing  // an upload without which no more can be archived

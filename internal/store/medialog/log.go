@@ -97,7 +97,6 @@ type Log struct {
 // Stats are totals since Open.
 type Stats struct {
 	Written, Syncs, Failures int64
-	RingReads, DiskReads     int64
 	FailedDeletes            int64
 }
 

@@ -24,13 +24,7 @@ var ErrGarbled = fmt.Errorf("%w: it reads as other bytes", ErrCorrupt)
 func (l *Log) ReadRecent(segment []byte, at Location, want outcome.Value) bool {
 	recent := l.recent()
 	defer recent.leave()
-	if gather(segment, at.File, at.Offset, recent.read) != nil || !want.Matches(segment) {
-		return false
-	}
-	l.mu.Lock()
-	l.stats.RingReads++
-	l.mu.Unlock()
-	return true
+	return gather(segment, at.File, at.Offset, recent.read) == nil && want.Matches(segment)
 }
 
 // Read fills segment, which has the Value's size, from the disk, and verifies it.
@@ -44,10 +38,6 @@ func (l *Log) Check(segment []byte, at Location, want outcome.Value) error {
 }
 
 func (l *Log) read(segment []byte, at Location, want outcome.Value, read fileRead) error {
-	l.mu.Lock()
-	l.stats.DiskReads++
-	l.mu.Unlock()
-
 	err := gatherNear(segment, at.File, at.Offset, l.readBy(read))
 	switch {
 	case blamesFile(err):

@@ -48,8 +48,8 @@ func (r *ring) free() error {
 	return disk.Unmap(r.bytes)
 }
 
-// holdRing returns the ring, with the caller among its users. It is for the log's own goroutines, which Close waits for.
-func (l *Log) holdRing() *ring {
+// joinRing returns the ring, with the caller among its users. It is for the log's own goroutines, which Close waits for.
+func (l *Log) joinRing() *ring {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ring.users.RLock()
@@ -117,7 +117,7 @@ func (l *Log) SetLoad(rate int64, slot time.Duration) {
 
 // keepRing enlarges the ring when channels that were added since Open have begun to arrive. One that is only booked costs no memory.
 func (l *Log) keepRing() {
-	first := l.holdRing()
+	first := l.joinRing()
 	first.populate()
 	first.users.RUnlock()
 	ticker := time.NewTicker(policy.Housekeeping)

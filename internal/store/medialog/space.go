@@ -28,14 +28,14 @@ const (
 // keptFiles is how many files' worth of writable bytes a copy must leave to the purposes after its own.
 // Each of those frees room, or lets the core free some, so a disk that has filled can always empty again.
 // A file that is worth emptying may be 15/16 full, so moves have that much.
-var keptFiles = [...]float64{Backlog: 2.18, HeldUp: 2.18, Ingest: 2.18, Repair: 3, Closing: 2.18, Deciding: 1.37, Lent: 0.94, Move: 0}
+var keptFiles = [...]float64{Backlog: 2.18, Blocked: 2.18, Ingest: 2.18, Repair: 3, Closing: 2.18, Deciding: 1.37, Lent: 0.94, Move: 0}
 
 // Space is how full the disk is, in bytes.
 type Space struct {
 	Used int64 // by the data folder
 	Free int64 // before the file system or MaxDisk, whichever comes first
 
-	// Reserve is what the core needs to decide every channel's first undecided span. No HeldUp copy may use it.
+	// Reserve is what the core needs to decide every channel's first undecided span. No Blocked copy may use it.
 	Reserve int64
 
 	Writable int64 // in the files that the log has or may make
@@ -65,7 +65,7 @@ func (s Space) reserved() int64 { return min(s.Reserve, (s.Used+s.Free)/reserveS
 // TooSmallBy returns how much larger the disk must be to keep the whole Reserve, or 0.
 func (s Space) TooSmallBy() int64 { return max(reserveShare*s.Reserve-s.Used-s.Free, 0) }
 
-// AtReserve reports whether HeldUp copies are refused.
+// AtReserve reports whether Blocked copies are refused.
 func (s Space) AtReserve() bool { return s.Free < s.reserveMark() }
 
 func (s Space) reserveMark() int64 { return s.votes + ingestFiles*s.FileSize + s.reserved() }
@@ -94,7 +94,7 @@ func (s Space) Refusal(purpose Purpose) error {
 		return s.shortage("votes and repairs", s.votes+ingestFiles*s.FileSize)
 	case purpose == Backlog && s.Filling():
 		return s.shortage("live and earlier slots", s.Free-s.Spare())
-	case purpose == HeldUp && s.AtReserve():
+	case purpose == Blocked && s.AtReserve():
 		return s.reserveShortage()
 	}
 	return s.Overrun(purpose, s.FileSize/16) // so that few are begun in vain
@@ -106,7 +106,7 @@ func (s Space) Overrun(purpose Purpose, size int64) error {
 	switch {
 	case s.Writable-size < kept:
 		return s.shortage("votes", s.votes+s.FileSize)
-	case purpose <= HeldUp && s.Writable-size < kept+s.reserved():
+	case purpose <= Blocked && s.Writable-size < kept+s.reserved():
 		return s.reserveShortage()
 	}
 	return nil

@@ -65,9 +65,6 @@ func (v *View) Add(at Location, want outcome.Value) bool {
 		return false
 	}
 	v.copies = append(v.copies, c)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.stats.RingReads++
 	return true
 }
 

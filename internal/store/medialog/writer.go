@@ -107,7 +107,7 @@ func (w *writer) write(from, to int64) (err error) {
 
 // writeSome writes up to size bytes from a position, and fewer where the ring wraps.
 func (w *writer) writeSome(from, size, offset int64) (int64, error) {
-	ring := w.holdRing()
+	ring := w.joinRing()
 	defer ring.users.RUnlock()
 	blocks := ring.from(from)
 	blocks = blocks[:min(size, int64(len(blocks)))]

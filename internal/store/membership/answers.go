@@ -68,7 +68,7 @@ func (ch *Channel) Answer(p *health.Peer, q wire.Question) {
 		mayBeSucceeded := i+1 == len(ch.voterSets) && ch.reconfiguration.VotedIn != 0 && !ch.votedToEnd()
 		if ch.sitsOn(b) && max(q.Next, b.From) < until && !mayBeSucceeded {
 			a := &ch.Scratch.Answer
-			*a = ch.leases.Testify(wire.Answer{Question: q, Store: ch.Store, Clear: a.Clear, End: ch.Cfg.End, VoterSet: b.Number, From: b.From, Until: until}, ch.HeldUntil())
+			*a = ch.leases.Testify(wire.Answer{Question: q, Store: ch.Store, Clear: a.Clear, End: ch.Cfg.End, VoterSet: b.Number, From: b.From, Until: until}, ch.AbstainsUntil())
 			ch.Tell(p, a)
 		}
 	}

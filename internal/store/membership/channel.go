@@ -13,7 +13,7 @@
 //	reconfiguration  when to decide a successor; ladder and end are its two special cases
 //	memberships      the store's role in each slot
 //	answers          what encoders and packagers are told
-//	standoff         when only an operator's recovery can help; holdback is what follows one
+//	standoff         when only an operator's recovery can help; abstention is what follows one
 //	earlier          what a new voter takes over
 //	legacy, leaving  a channel that has ended, and one that has left the store's share
 //	record, upgrade  the disk
@@ -86,7 +86,7 @@ type Channel struct {
 	seized          uint64          // another that it answers to: 0 if it has forgotten no vote on the channel, or one from `recover`
 	reconfiguration voterset.Record // on the last voter set
 	admissions      *admissions     // from a record of version 1, until it has voter sets
-	heldBelow       timeline.Slot   // it abstains from lower slots, or 0; see holdback.go
+	abstainsBelow   timeline.Slot   // it abstains from lower slots, or 0; see abstention.go
 	lastPlan        lastPlan
 
 	ending        ending

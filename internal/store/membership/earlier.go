@@ -74,11 +74,7 @@ func (ch *Channel) AskForInherited(n timeline.Slot) {
 // inheritedHole returns the first inherited slots, from one on, that begin with an unknown outcome and fit in one answer.
 func (ch *Channel) inheritedHole(from timeline.Slot) (first, end timeline.Slot) {
 	for _, m := range ch.Memberships {
-		first = m.To
-		for _, t := range ch.Tracks {
-			hole, _ := t.Ledger().Hole(max(from, m.From), config.Forever)
-			first = min(first, hole)
-		}
+		first = ch.FirstUndecided(max(from, m.From))
 		if m.Inherited && first < min(m.To, ch.Cfg.End) {
 			return first, min(m.To, first+wire.MaxRows)
 		}

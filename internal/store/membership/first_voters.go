@@ -59,7 +59,7 @@ func (ch *Channel) settleFirstVoters() {
 		}
 		first.Members[site] = voterset.Member{Store: id}
 		ch.voterSets = voterset.Chain{first}
-		ch.Unhear(voterset.BeforeAll, config.Forever, outcome.SiteSet(0).With(outcome.Site(site)))
+		ch.Unhear(voterset.BeforeAll, config.Forever, outcome.Only(outcome.Site(site)))
 	}
 }
 

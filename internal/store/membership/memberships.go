@@ -57,8 +57,8 @@ func (ch *Channel) RoleAt(n timeline.Slot) (slots.Role, timeline.Slot) {
 	end := min(membership.To, closed, ch.Cfg.NextChange(n))
 	switch {
 	case !ch.Self.Started() || !ch.Agreed || ch.Self.Starting() && ch.HasReadyPair(n):
-	case membership.Member && n < ch.heldBelow:
-		return slots.Abstainer, min(end, ch.heldBelow)
+	case membership.Member && n < ch.abstainsBelow:
+		return slots.Abstainer, min(end, ch.abstainsBelow)
 	case membership.Member:
 		return slots.Voter, end
 	case membership.Named && membership.VoterSet < ch.voterSets.Last().Number:

@@ -17,7 +17,7 @@ import (
 // old owner and one peer move a channel while a site is down, and both peers replace a store that is dead
 // or has lost state. Until they have, the voter set goes on as it is, however late the move.
 //
-// Package voter set has the rules that make this safe. This file says only when to use them.
+// Package voterset has the rules that make this safe. This file says only when to use them.
 
 // joiner is a store that is asking for its site's membership.
 type joiner struct {
@@ -35,7 +35,7 @@ func (ch *Channel) dueAt(site outcome.Site) timeline.Slot {
 // DueSlot returns the latest slot whose store is due at any site.
 func (ch *Channel) DueSlot() timeline.Slot { return max(ch.dueAt(0), ch.dueAt(1), ch.dueAt(2)) }
 
-// AwaitsMembership reports whether the store is not on the last voter set, though that names it, or the cluster
+// AwaitsMembership reports whether the store is not on the last voter set, though that names it, or the
 // plan does for slot n, and there may be something left to vote on.
 func (ch *Channel) AwaitsMembership(n timeline.Slot) bool {
 	last := ch.voterSets.Last()
@@ -131,7 +131,7 @@ func (ch *Channel) asks(j joiner) bool {
 // Steady reports whether the store votes, holds nothing back, and has no next voter set and no end coming up.
 func (ch *Channel) Steady() bool {
 	endsSoon := ch.Cfg.End <= ch.SlotAt(ch.Now()+policy.MoveLead)
-	return ch.OnLastSet() && ch.heldBelow == 0 && !endsSoon && ch.proposesNothing()
+	return ch.OnLastSet() && ch.abstainsBelow == 0 && !endsSoon && ch.proposesNothing()
 }
 
 func (ch *Channel) proposesNothing() bool {
@@ -160,7 +160,7 @@ func (ch *Channel) wayTo(member *health.Peer) *health.Peer {
 	if member == nil || member.Live() {
 		return member
 	}
-	if j := ch.joiners[0+1+2-ch.Site-member.Site]; ch.asks(j) {
+	if j := ch.joiners[ch.Site.Third(member.Site)]; ch.asks(j) {
 		return ch.Peers.StoreByID(j.Store)
 	}
 	return nil

@@ -29,7 +29,7 @@ func (ch *Channel) Code(c *codec.Coder) {
 		ch.admissions.code(c)
 	}
 	if c.Later() {
-		codec.Int(c, &ch.heldBelow)
+		codec.Int(c, &ch.abstainsBelow)
 	}
 }
 
@@ -43,7 +43,7 @@ func skipFounders(c *codec.Coder) {
 	codec.Fixed(c, new(uint64))
 }
 
-// SkipGuessedGain passes over the fields by which earlier releases narrowed a hold.
+// SkipGuessedGain passes over the fields by which earlier releases narrowed an abstention.
 func SkipGuessedGain(c *codec.Coder) {
 	var guessed bool
 	if codec.Bool(c, &guessed); guessed {

@@ -88,6 +88,6 @@ func (ch *Channel) stuck(t *slots.Track) bool {
 			able++
 		}
 	}
-	// One peer alone can never decide the slot. A member only holds back from it, and says that instead.
+	// One peer alone can never decide the slot. A member only abstains from it, and says that instead.
 	return able == 2 || able == 1 && !ch.MembershipAt(n).Member
 }

@@ -80,7 +80,7 @@ func (ch *Channel) admitted(old *admissions, site outcome.Site, tenure config.Te
 // hadSeconder reports whether the third site could have admitted a site's new store at slot n too. If its
 // store is new as well, and this one never admitted it, it could not.
 func (ch *Channel) hadSeconder(old *admissions, site outcome.Site, n timeline.Slot) bool {
-	third := 0 + 1 + 2 - ch.Site - site
+	third := ch.Site.Third(site)
 	tenure := ch.Tenures[third].At(n)
 	id := config.NameID(tenure.Store)
 	return tenure.From == config.Always || tenure.From == n ||
@@ -115,7 +115,7 @@ func (ch *Channel) grantedAll(grants span.Map[timeline.Slot]) bool {
 		}
 	}
 	return !slices.ContainsFunc(grants, func(g span.Span[timeline.Slot]) bool {
-		return slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return t.LacksOutcome(max(g.From, ch.LowWatermark.Below), g.Val) })
+		return ch.LacksOutcome(max(g.From, ch.LowWatermark.Below), g.Val)
 	})
 }
 

@@ -25,9 +25,13 @@ type reminder struct {
 func (ch *Channel) RemindOfVoterSets(p *health.Peer) {
 	if ch.reminded.to != p || ch.Clock.Since(ch.reminded.at) >= policy.Repeat {
 		ch.reminded = reminder{p, ch.Clock.Now.Mono}
-		ch.TellOldGaps(p)
-		ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets, Blackouts: ch.Blackouts})
+		ch.tellVoterSets(p)
 	}
+}
+
+func (ch *Channel) tellVoterSets(p *health.Peer) {
+	ch.TellOldGaps(p)
+	ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets, Blackouts: ch.Blackouts})
 }
 
 // concerned returns the stores in reach that the voter sets or the plan name for the channel.
@@ -72,13 +76,8 @@ func (ch *Channel) learnVoterSets(news ...voterset.Set) {
 	}
 	ch.Aim()
 	ch.pending.Save = true
-	ch.tellVoterSets()
-}
-
-func (ch *Channel) tellVoterSets() {
 	for _, p := range ch.concerned() {
-		ch.TellOldGaps(p)
-		ch.Tell(p, &wire.VoterSets{LowWatermark: ch.LowWatermark, Chain: ch.voterSets, Blackouts: ch.Blackouts})
+		ch.tellVoterSets(p)
 	}
 }
 
@@ -92,7 +91,7 @@ func (ch *Channel) addVoterSet(b voterset.Set) {
 	ch.voterSets = ch.voterSets.With(b)
 	ch.reconfiguration, ch.joiners, ch.ending.joining = voterset.Record{}, [outcome.Sites]joiner{}, 0
 	ch.ladder.heard = voterset.LadderTurn{}
-	ch.Unhear(b.From, config.Forever, 1<<outcome.Sites-1) // what peers said there, they said on another voter set
+	ch.Unhear(b.From, config.Forever, outcome.AllSites) // what peers said there, they said on another voter set
 }
 
 // renounce gives up every membership that the store holds on the channel, for good.

@@ -31,8 +31,8 @@ const (
 	MinFlow, FirstFlow, MaxFlow = 8 << 20, 32 << 20, 128 << 20
 	// A SmallSegment crosses in a round trip or two, and costs about the same whatever its size.
 	SmallSegment = 64 << 10
-	// ReadSparesEvery is how many slots lie between those whose spare copies are read all the same.
-	ReadSparesEvery = 16
+	// SampleCopiesEvery is how many slots lie between those whose unneeded copies are read all the same.
+	SampleCopiesEvery = 16
 	// MinCharge is what a smaller segment counts as, since it too takes a read and a sync.
 	MinCharge = 32 << 10
 	// MinOnLink is what it counts as against a link's capacity, with its request, its framing and the votes that follow.

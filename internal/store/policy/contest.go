@@ -24,9 +24,9 @@ type Contest struct {
 	Turned bool           // its route had turned to an offer from a pause, at the last Step; see missed.go
 	Why    gaprule.Reason // for waiting or for a gap, at the last Step
 
-	// Spared sites would have been written off, had two sites had room. This is stored: after a restart
+	// Reprieved sites would have been written off, had two sites had room. This is stored: after a restart
 	// nothing else tells the slot from an outage's, whose long wait would keep a full disk from emptying.
-	Spared outcome.SiteSet
+	Reprieved outcome.SiteSet
 
 	seen       [outcome.Sites]progress // of the records, at the last Step
 	changedAt  time.Duration
@@ -185,7 +185,7 @@ func (c *Contest) plan(sc *Scene, promised bool) (outcome.Decree, bool) {
 		if !bound {
 			// After a pause, a "no copy" from a peer that is not yet live may be long out of date.
 			v, ok = c.preferred(sc)
-			if ok && c.heldBack(sc, v.Value) {
+			if ok && c.isBarred(sc, v.Value) {
 				break
 			}
 			if ok || sc.Peers[peer].Live && c.gapAgreed(sc) {
@@ -216,7 +216,7 @@ func (c *Contest) preferred(sc *Scene) (outcome.Decree, bool) {
 			return c.decree(sc, v, sc.Paused), true
 		}
 	}
-	v := cmp.Or(c.Spare(sc), odd)
+	v := cmp.Or(c.Alternative(sc), odd)
 	if !v.IsGap() {
 		return c.decree(sc, v, sc.Paused), true
 	}
@@ -239,7 +239,8 @@ func (c *Contest) hasUndrainedOffer(sc *Scene) bool {
 // waits until the slot has stood still: later for each place in line and each ballot already tried.
 func (c *Contest) shouldPrepare(sc *Scene) bool {
 	mine := c.Mine()
-	if c.Leading() || c.awaitsSecondVote() || mine.Promised == 0 && !c.differingOffers(sc) && c.Spare(sc).IsGap() && !c.gapAgreed(sc) {
+	isUnderWay := c.Leading() || c.awaitsSecondVote()
+	if isUnderWay || mine.Promised == 0 && !c.needsBallot(sc) {
 		return false
 	}
 	v, ok := c.plan(sc, false)
@@ -247,7 +248,7 @@ func (c *Contest) shouldPrepare(sc *Scene) bool {
 		return false
 	}
 	_, joinable, open := c.Joinable()
-	open = open && (joinable.IsGap() || c.atHand(sc, joinable.Value) && !c.shuns(sc, joinable.Value))
+	open = open && c.isWorthJoining(sc, joinable.Value)
 	if open && sc.Leased {
 		return false // its own vote is all that is missing
 	}
@@ -264,7 +265,7 @@ func (c *Contest) shouldPrepare(sc *Scene) bool {
 	if !c.keepsSlotWhole(sc, v.Value) {
 		return false // it could not vote, and nor can the leader whose place it would take
 	}
-	if first && v.Value == c.Spare(sc) && !v.IsGap() && c.suppliers(sc, v.Value) == 0 {
+	if first && v.Value == c.Alternative(sc) && !v.IsGap() && c.suppliers(sc, v.Value) == 0 {
 		return true // no record names that copy, so nobody is in line
 	}
 	wait := sc.stall()
@@ -280,6 +281,16 @@ func (c *Contest) shouldPrepare(sc *Scene) bool {
 		}
 	}
 	return c.quiet(sc, wait*time.Duration(min(max(c.prepared, 1), maxBackOff)))
+}
+
+// isWorthJoining reports whether a ballot for v can be expected to get this site's vote.
+func (c *Contest) isWorthJoining(sc *Scene, v outcome.Value) bool {
+	return v.IsGap() || c.atHand(sc, v) && !c.shuns(sc, v)
+}
+
+// needsBallot reports whether ballot 0 cannot decide the slot, since the offers differ or will not do, or there are none.
+func (c *Contest) needsBallot(sc *Scene) bool {
+	return c.differingOffers(sc) || !c.Alternative(sc).IsGap() || c.gapAgreed(sc)
 }
 
 // orphaned reports whether the leader of this site's ballot has dropped out since this site promised. Nobody is left to
@@ -306,16 +317,29 @@ func (c *Contest) firstInLine(sc *Scene, line [outcome.Sites]outcome.Site, quali
 	return false
 }
 
+// anyPeer reports whether either of the other sites meets a condition.
+func (c *Contest) anyPeer(meets func(outcome.Site) bool) bool {
+	a, b := c.Me.Others()
+	return meets(a) || meets(b)
+}
+
+// hasLivePeer reports whether either is in reach.
+func (c *Contest) hasLivePeer(sc *Scene) bool {
+	return c.anyPeer(func(peer outcome.Site) bool { return sc.Peers[peer].Live })
+}
+
 // mayVote reports whether a site can be counted on for a ballot. One that is starting can, once it has
 // spoken of the slot: it does so only when it is needed, and votes when its old leases have run out.
 func (c *Contest) mayVote(sc *Scene, site outcome.Site) bool {
 	if site == c.Me {
 		return true
 	}
-	peer, r := sc.Peers[site], c.Records[site]
+	peer, r := &sc.Peers[site], &c.Records[site]
+	if !peer.Live || r.Stage == paxos.Abstains {
+		return false
+	}
 	pairReady := sc.Peers[c.Me].ready() && sc.Peers[c.Third(site)].ready()
-	needed := r != paxos.Record{} && !pairReady
-	return peer.Live && (!peer.Starting || needed) && r.Stage != paxos.Abstains
+	return !peer.Starting || !pairReady && !r.IsBlank()
 }
 
 // takesPart reports whether a site can be left to lead or to fetch.
@@ -335,7 +359,6 @@ func (c *Contest) inTouch(sc *Scene, site outcome.Site) bool {
 
 // offerExpected reports whether a site's own copy is worth waiting for a little longer.
 func (c *Contest) offerExpected(sc *Scene, site outcome.Site) bool {
-	r := c.Records[site]
-	undeclared := !r.Offered() && r.Stage == paxos.Waiting && !c.dispensable(sc, site)
+	undeclared := c.Records[site].AwaitsCopy() && !c.dispensable(sc, site)
 	return undeclared && c.takesPart(sc, site) && (!c.firstCopy.set || !sc.over(sc.Now-c.firstCopy.at, sc.RepairAfter))
 }

@@ -214,7 +214,7 @@ func TestALateSlotFollowsThePeersMarkAndNeedsNoBallot(t *testing.T) {
 func TestTheBacklogWaitsLongOnlyForASiteThatMayBeStartingWithTheOthers(t *testing.T) {
 	for name, c := range map[string]struct {
 		missedBefore time.Duration // the two met
-		spared       bool
+		reprieved    bool
 		peer         paxos.Stage
 		want         time.Duration
 	}{
@@ -226,8 +226,8 @@ func TestTheBacklogWaitsLongOnlyForASiteThatMayBeStartingWithTheOthers(t *testin
 	} {
 		var contest Contest
 		sc := Scene{Now: time.Hour, Segment: segment, Sites: Sites{Order: [...]outcome.Site{0, 1, 2}}, Own: Missing, Old: true, WaitForSite: waitForSite, Slot: gaprule.Slot{Overdue: true, Aged: true}}
-		if c.spared {
-			contest.Spared = contest.Spared.With(2)
+		if c.reprieved {
+			contest.Reprieved = contest.Reprieved.With(2)
 		}
 		sc.Peers[1].Live, sc.Peers[2].Missed = true, c.missedBefore
 		contest.Hear(1, paxos.Record{Stage: c.peer})

@@ -28,6 +28,9 @@ type comparison struct {
 // Comparing reports whether the last Step waited for more evidence.
 func (c *Contest) Comparing() bool { return c.comparing }
 
+// wins reports whether some site is outranked, and this one is not.
+func (c *Contest) wins() bool { return c.outranked != 0 && !c.outranked.Has(c.Me) }
+
 // weigh brings the comparison up to date. Sites in unfit outrank nobody.
 func (c *Contest) weigh(sc *Scene, unfit outcome.SiteSet) {
 	if sc.Evidence == nil {
@@ -37,8 +40,7 @@ func (c *Contest) weigh(sc *Scene, unfit outcome.SiteSet) {
 	if c.comparing {
 		c.routedAt = sc.Now // nobody on the route is to blame for this wait
 	}
-	others := c.Others()
-	inReach := sc.Peers[others[0]].Live || sc.Peers[others[1]].Live
+	inReach := c.hasLivePeer(sc)
 	c.began.note(inReach, sc.Now)
 	c.comparing, c.outranked = c.unsettled, 0
 	for site := range outcome.Site(outcome.Sites) {
@@ -90,7 +92,8 @@ func (c *Contest) awaitsEvidence(sc *Scene, site outcome.Site) bool {
 // and no gap can come of waiting to see.
 func (c *Contest) lacksAlone(sc *Scene, site outcome.Site) bool {
 	has := func(other outcome.Site) bool { return sc.Evidence.Set[other].Stated() && !c.empty(other) }
-	return c.Records[site].Stage == paxos.NoCopy && has((site+1)%outcome.Sites) && has((site+2)%outcome.Sites)
+	a, b := site.Others()
+	return c.Records[site].Stage == paxos.NoCopy && has(a) && has(b)
 }
 
 // hasTimeLeft reports whether a copy that came now could still be listed within promise 5.
@@ -115,7 +118,7 @@ func (c *Contest) maySupply(sc *Scene, site, loser outcome.Site) bool {
 // outOfTime reports whether a wait for a better copy is over. It lasts a segment, but a live slot that is overdue has
 // only as long as a route waits.
 func (sc *Scene) outOfTime(waited time.Duration) bool {
-	return sc.over(waited, sc.Segment) || sc.Overdue && !sc.Old && sc.over(waited, sc.routeWait())
+	return sc.over(waited, sc.Segment) || sc.isPressing() && sc.over(waited, sc.routeWait())
 }
 
 // rankByEvidence puts the outranked sites last, the worst at the very end. The winner's time is limited,
@@ -134,7 +137,7 @@ func (c *Contest) rankByEvidence(sc *Scene) {
 			}
 			sc.Peers[site].Outranked = true
 			if c.Records[site].Offered() && !c.seconded(site) {
-				sc.rankLast(outcome.SiteSet(0).With(site)) // with its offer spent, it cannot receive either
+				sc.rankLast(outcome.Only(site)) // with its offer spent, it cannot receive either
 			}
 		}
 	}
@@ -148,7 +151,8 @@ func (c *Contest) isOutranked(sc *Scene, v outcome.Value) bool {
 	}
 	for site := range outcome.Site(outcome.Sites) {
 		offers, lends := c.Records[site].Offer.Value == v, c.Lent[site] == v && sc.Evidence.Set[site].Stated()
-		if (offers || lends) && !c.outranked.Has(site) || offers && c.seconded(site) {
+		hasWinner := (offers || lends) && !c.outranked.Has(site)
+		if hasWinner || offers && c.seconded(site) {
 			return false
 		}
 	}
@@ -164,7 +168,7 @@ func (c *Contest) mayOffer(sc *Scene, v outcome.Value) bool {
 	// The loser may not be waiting for the third site, and would then take the winner's waiting for a failure to supply.
 	// A copy of the inactive input wins only for want of a track, which the third site may yet bring.
 	isActive := sc.Evidence.Set[c.Me].Input == sc.Evidence.Active
-	winsOfTwo := c.outranked != 0 && !c.outranked.Has(c.Me) && (isActive || c.Empty() != 0)
+	winsOfTwo := c.wins() && (isActive || c.Empty() != 0)
 	harmless := v == sc.OwnCopy && (!sc.Evidence.Suspect(c.Me) || winsOfTwo) && !c.unsettled
 	return !c.isOutranked(sc, v) && (harmless || !c.comparing) && !c.doubtsPause(sc)
 }
@@ -172,15 +176,15 @@ func (c *Contest) mayOffer(sc *Scene, v outcome.Value) bool {
 // winsWithOwnCopy reports whether this site's copy is among the best of a contested slot, and is on its disk or about to be. A sender offers
 // that, though it may have fetched another winner's before its own evidence came. Otherwise the pictures would change site for one slot.
 func (c *Contest) winsWithOwnCopy(sc *Scene) bool {
-	wins := c.outranked != 0 && !c.outranked.Has(c.Me) && sc.Evidence.Set[c.Me].Measured
-	return wins && c.Mine().Stage == paxos.Waiting && (sc.holds(sc.OwnCopy) || sc.OwnCopy.IsGap() && sc.Own == Arriving)
+	isBest := c.wins() && sc.Evidence.Set[c.Me].Measured
+	hasOwn := sc.holds(sc.OwnCopy) || sc.OwnCopy.IsGap() && sc.Own == Arriving
+	return isBest && hasOwn && c.Mine().Stage == paxos.Waiting
 }
 
 // doubtsPause reports whether this site may only have missed the outcome whose lack makes a slot paused, as one that has just started has.
 // A peer's unmarked offer would tell it so, but losers make none. So the winner gives their outcomes time to come.
 func (c *Contest) doubtsPause(sc *Scene) bool {
-	wins := c.outranked != 0 && !c.outranked.Has(c.Me)
-	c.doubted.note(sc.Paused && wins && !sc.Overdue, sc.Now)
+	c.doubted.note(sc.Paused && c.wins() && !sc.Overdue, sc.Now)
 	return c.doubted.set && !sc.over(sc.Now-c.doubted.at, sc.RepairAfter)
 }
 
@@ -194,7 +198,8 @@ func (c *Contest) wouldDecideEarly(sc *Scene, own outcome.Value) bool {
 	yields := sc.Evidence.Suspect(c.Me) && !sc.Overdue && !sc.over(sc.Now-c.filled.at, sc.RepairAfter)
 	for _, peer := range c.Others() {
 		record := c.Records[peer]
-		if record.Offer.Value == own || yields && peer < c.Me && record.Stage == paxos.NoCopy && !record.Offered() {
+		mayOfferFirst := peer < c.Me && record.Stage == paxos.NoCopy && !record.Offered()
+		if record.Offer.Value == own || yields && mayOfferFirst {
 			return true
 		}
 	}

@@ -94,7 +94,10 @@ func (c *Contest) delivers(sc *Scene, site outcome.Site) bool {
 // One that is outranked comes after the other, and one that is failing last. It is still worth asking, but holds up no gap.
 func (c *Contest) lender(sc *Scene) (site outcome.Site, ok bool) {
 	for _, peer := range c.Others() {
-		if !c.Lent[peer].IsGap() && sc.Peers[peer].Lends && (!ok || c.failing(sc, site) || c.outranked.Has(site) && !c.failing(sc, peer)) {
+		if c.Lent[peer].IsGap() || !sc.Peers[peer].Lends {
+			continue
+		}
+		if !ok || c.failing(sc, site) || c.outranked.Has(site) && !c.failing(sc, peer) {
 			site, ok = peer, true
 		}
 	}
@@ -114,8 +117,7 @@ func (c *Contest) obtainable(sc *Scene, v outcome.Value) bool {
 
 // atHand reports whether v is obtainable without a site whose fetches fail.
 func (c *Contest) atHand(sc *Scene, v outcome.Value) bool {
-	others := c.Others()
-	return sc.holds(v) || slices.ContainsFunc(others[:], func(peer outcome.Site) bool {
+	return sc.holds(v) || c.anyPeer(func(peer outcome.Site) bool {
 		return c.Records[peer].Holds(v) && c.delivers(sc, peer) && !sc.Peers[peer].FetchFailing
 	})
 }
@@ -132,11 +134,14 @@ func (c *Contest) suppliers(sc *Scene, v outcome.Value) (n int) {
 // FetchAlong has the route's receiver get the sender's bytes, and the third site if it steps in or hedges.
 func (c *Contest) FetchAlong(sc *Scene, route Route) (Fetch, bool) {
 	v := c.Records[route.Sender].Offer.Value
+	lacks := !v.IsGap() && !sc.holds(v)
 	survivor, hedges := sc.Hedge(route, c.Me)
-	if hedges && sc.onTime() && !v.IsGap() && !sc.holds(v) && c.Records[survivor].Holds(v) && !sc.OnStandby {
+	hedges = hedges && sc.onTime() && !sc.OnStandby
+	if hedges && lacks && c.Records[survivor].Holds(v) {
 		return Fetch{v, survivor}, c.deliveries[survivor].idle(sc)
 	}
-	wanted := !v.IsGap() && !sc.holds(v) && !c.peersSuffice(sc, v) && (route.Receiver == c.Me || c.stepsIn(sc, route))
+	isNeeded := lacks && !c.peersSuffice(sc, v)
+	wanted := isNeeded && (route.Receiver == c.Me || c.stepsIn(sc, route))
 	return Fetch{v, route.Sender}, wanted && c.deliveries[route.Sender].idle(sc)
 }
 
@@ -153,7 +158,8 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 	// A leader cannot leave it to the best placed site, and nor can any once there is no time to lose.
 	// After a pause every slot is overdue, and one whose bytes are at two sites needs no third.
 	seconded := c.Turned && c.suppliers(sc, v) > 1
-	urgent := c.Leading() || sc.Overdue && !sc.Old && !sc.Overloaded && !seconded
+	hasNoTime := sc.isPressing() && !sc.Overloaded && !seconded
+	urgent := c.Leading() || hasNoTime
 	if !c.quiet(sc, sc.stall()) && !urgent {
 		if c.suppliers(sc, v) > 1 && !c.quiet(sc, sc.RepairAfter) || !c.differingOffers(sc) && c.matchExpected(sc) {
 			return Fetch{}, false
@@ -161,7 +167,7 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 		// A site that has said nothing may be steadily slow; one that has spoken is ready to fetch.
 		// One that is cut off from the other peer cannot fetch from it.
 		others := c.Others()
-		lacks := func(r paxos.Record) bool { return !r.Holds(v) && (r != paxos.Record{} || r == c.Mine()) }
+		lacks := func(r paxos.Record) bool { return !r.Holds(v) && (!r.IsBlank() || r == c.Mine()) }
 		if !sc.apart(others[0], others[1]) && !c.firstInLine(sc, sc.Order, lacks) {
 			return Fetch{}, false
 		}
@@ -184,7 +190,7 @@ func (c *Contest) nextFetch(sc *Scene) (Fetch, bool) {
 // obtainable it returns something still worth trying, since a site that failed may recover.
 func (c *Contest) heading(sc *Scene) outcome.Value {
 	_, joinable, open := c.Joinable()
-	if open && (joinable.IsGap() || c.atHand(sc, joinable.Value) && !c.shuns(sc, joinable.Value)) {
+	if open && c.isWorthJoining(sc, joinable.Value) {
 		return joinable.Value
 	}
 	// A promise in hand goes before one that a live peer might give.
@@ -197,7 +203,7 @@ func (c *Contest) heading(sc *Scene) outcome.Value {
 		return joinable.Value
 	}
 	// Ballots that lead nowhere keep the records moving, so an overdue slot does not wait for them to stand still.
-	if pressed := sc.Overdue && !sc.Old; !pressed && !c.quiet(sc, sc.stall()) {
+	if !sc.isPressing() && !c.quiet(sc, sc.stall()) {
 		return outcome.Value{}
 	}
 	for _, peer := range c.Others() {
@@ -217,10 +223,10 @@ func (c *Contest) heading(sc *Scene) outcome.Value {
 // the source, so a site that is steadily slow waits for its own copy, for up to a segment.
 // That segment is of running time, which overload stretches, so the wait for a live slot also ends at its deadline.
 func (c *Contest) ownCopyDue(sc *Scene) bool {
-	if c.Mine().Offered() || c.Mine().Stage != paxos.Waiting || c.outranked.Has(c.Me) {
+	if !c.Mine().AwaitsCopy() || c.outranked.Has(c.Me) {
 		return false
 	}
-	if sc.Overdue && !sc.Old && !sc.Unpaired {
+	if sc.isPressing() && !sc.Unpaired {
 		return false
 	}
 	if begun := sc.Late > -sc.Segment || sc.Passed; begun && sc.over(sc.Now-c.firstCopy.at, sc.Segment) {
@@ -230,6 +236,5 @@ func (c *Contest) ownCopyDue(sc *Scene) bool {
 }
 
 func (c *Contest) matchExpected(sc *Scene) bool {
-	others := c.Others()
-	return c.offerExpected(sc, others[0]) || c.offerExpected(sc, others[1])
+	return c.anyPeer(func(peer outcome.Site) bool { return c.offerExpected(sc, peer) })
 }

@@ -19,7 +19,7 @@ func (c *Contest) gapCase(sc *Scene) gaprule.Case {
 			Contact: gaprule.Contact{
 				Live: peer.Live, Starting: peer.Starting, MetFor: sc.Now - peer.Since, Unheard: peer.Unheard, Missed: peer.Missed, Silent: peer.Silent,
 			},
-			Word: gaprule.Word{Stage: r.Stage, Offered: r.Offered(), Lent: !c.Lent[site].IsGap(), Lost: c.Lost[site], Spared: c.Spared.Has(site)},
+			Word: gaprule.Word{Stage: r.Stage, Offered: r.Offered(), Lent: !c.Lent[site].IsGap(), Lost: c.Lost[site], Reprieved: c.Reprieved.Has(site)},
 		}
 	}
 	return gc
@@ -53,7 +53,7 @@ func (c *Contest) advanceStage(sc *Scene) {
 	case lacks:
 		v := c.verdict(sc)
 		c.Records[c.Me].Stage, c.Why = v.Stage, v.Why
-		c.Spared |= v.Spared
+		c.Reprieved |= v.Reprieved
 	case !sc.hasCopy():
 		c.Records[c.Me].Stage, c.Why = paxos.Waiting, gaprule.OwnEncoder // again, if its clock had run ahead
 	default:
@@ -90,7 +90,7 @@ func (c *Contest) pairCanGoOn(sc *Scene) bool {
 // that is left. Without this, an offer just before the last deadline would have a Patience more, and make the gap late.
 // A slot that has waited for room has no time left, and its copy gets that Patience.
 func (c *Contest) missedLastCall(sc *Scene, site outcome.Site) bool {
-	if !c.pairLacks.set || c.Spared.Has(site) || c.empty(site) || !c.mayVote(sc, c.Third(site)) {
+	if !c.pairLacks.set || c.Reprieved.Has(site) || c.empty(site) || !c.mayVote(sc, c.Third(site)) {
 		return false
 	}
 	spokeAt := sc.Now
@@ -122,7 +122,9 @@ func (c *Contest) empty(site outcome.Site) bool {
 // overlooks reports whether a leader may want a gap for not having heard the third site's offer, or a loan. Unless
 // it has given up too, this site then promises only once it has that copy, so that its own offer goes along.
 func (c *Contest) overlooks(sc *Scene, leader outcome.Site) bool {
-	r := c.Records[leader]
-	return leader != c.Me && r.Stage >= paxos.NoCopy && !r.Offered() && !c.Mine().Offered() && c.Mine().Stage < paxos.GivenUp &&
-		(c.obtainable(sc, c.Records[c.Third(leader)].Offer.Value) || c.loanExpected(sc))
+	if r := &c.Records[leader]; leader == c.Me || r.Stage < paxos.NoCopy || r.Offered() {
+		return false
+	}
+	mayYetOffer := !c.Mine().Offered() && c.Mine().Stage < paxos.GivenUp
+	return mayYetOffer && (c.obtainable(sc, c.Records[c.Third(leader)].Offer.Value) || c.loanExpected(sc))
 }

@@ -26,7 +26,7 @@ func (c *Contest) aroundOffers(sc *Scene) (Route, bool) {
 	if !ok {
 		return Route{}, false
 	}
-	sent, third := c.Records[r.Sender].Offer.Value, 0+1+2-r.Sender-r.Receiver
+	sent, third := c.Records[r.Sender].Offer.Value, r.Sender.Third(r.Receiver)
 	taken := c.Records[r.Receiver].Offered() && c.Records[r.Receiver].Offer.Value != sent
 	free := !c.Records[third].Offered() && c.Records[third].Stage < paxos.GivenUp && sc.Peers[third].ready() && !sc.apart(r.Sender, third)
 	if taken && free {

@@ -20,5 +20,5 @@ func (c *Contest) prematureSite(sc *Scene) outcome.SiteSet {
 	if count != 1 || c.seconded(lone) {
 		return 0
 	}
-	return outcome.SiteSet(0).With(lone)
+	return outcome.Only(lone)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
-	"lockstep/internal/protocol/paxos"
 )
 
 // A complete copy may still be worse than another site's: it has flaws, or it is premature. Its site then ranks last
@@ -74,27 +73,28 @@ func (c *Contest) mayDoBetter(sc *Scene, site outcome.Site, waited time.Duration
 	case peer.FetchFailing:
 	case site == c.Me && sc.hasCopy(), site != c.Me && record.Offered() && c.delivers(sc, site):
 		return !sc.over(waited, sc.Segment)
-	case peer.Live && !record.Offered() && record.Stage == paxos.Waiting && !peer.Ejects.Has(site):
+	case peer.Live && record.AwaitsCopy() && !peer.Ejects.Has(site):
 		return !sc.over(waited, 2*sc.RepairAfter) // as long as a route waits for its sender
 	}
 	return false
 }
 
-// heldBack reports whether no ballot may propose v yet: it is a flawed copy that ranks last, or the evidence does not allow it.
-func (c *Contest) heldBack(sc *Scene, v outcome.Value) bool {
+// isBarred reports whether no ballot may propose v yet: it is a flawed copy that ranks last, or the evidence does not allow it.
+func (c *Contest) isBarred(sc *Scene, v outcome.Value) bool {
 	for site, record := range c.Records {
 		if c.Flaws[site] != 0 && sc.Peers[site].RanksLast && record.Offer.Value == v {
 			return true
 		}
 	}
-	return c.comparing || c.isOutranked(sc, v) && v != c.Spare(sc)
+	return c.comparing || c.isOutranked(sc, v) && v != c.Alternative(sc)
 }
 
 // seconded reports whether a site's offer has a vote, or is another site's too.
 func (c *Contest) seconded(site outcome.Site) bool {
 	v := c.Records[site].Offer.Value
 	for other, r := range c.Records {
-		if !v.IsGap() && (r.Voted && r.Vote.Value == v || outcome.Site(other) != site && r.Holds(v)) {
+		hasVote := !v.IsGap() && r.Voted && r.Vote.Value == v
+		if hasVote || outcome.Site(other) != site && r.Holds(v) {
 			return true
 		}
 	}
@@ -107,7 +107,7 @@ func (c *Contest) awaitsBetterCopy(sc *Scene, v outcome.Value) bool {
 	for site, r := range c.Records {
 		peer := sc.Peers[site]
 		ranksLast = ranksLast || peer.RanksLast && r.Offer.Value == v
-		expected = expected || peer.Live && !r.Offered() && r.Stage == paxos.Waiting
+		expected = expected || peer.Live && r.AwaitsCopy()
 	}
 	return ranksLast && expected && !sc.Overdue
 }

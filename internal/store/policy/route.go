@@ -15,7 +15,7 @@ type Route struct{ Sender, Receiver outcome.Site }
 
 // Order returns the route's ends, and then the third site.
 func (r Route) Order() [outcome.Sites]outcome.Site {
-	return [...]outcome.Site{r.Sender, r.Receiver, 0 + 1 + 2 - r.Sender - r.Receiver}
+	return [...]outcome.Site{r.Sender, r.Receiver, r.Sender.Third(r.Receiver)}
 }
 
 // Route returns the first pair of sites, in order of preference, that can both vote and do not eject
@@ -143,7 +143,7 @@ func (c *Contest) follow(sc *Scene) (Route, bool) {
 	case !received.Offered() && received.Stage == paxos.GivenUp && c.Me != r.Receiver && !sc.Old:
 		return Route{}, false // it has written the sender off, and the edge cannot wait for it to learn better
 	case !sent.Offered():
-		if sc.over(sc.Now-max(c.firstCopy.at, c.routedAt), sc.routeWait()) && !c.sparesDrained(sc, r.Sender) {
+		if sc.over(sc.Now-max(c.firstCopy.at, c.routedAt), sc.routeWait()) && !c.isOnlyUndrained(sc, r.Sender) {
 			c.blame(sc, r.Sender)
 			return Route{}, false
 		}
@@ -156,10 +156,10 @@ func (c *Contest) follow(sc *Scene) (Route, bool) {
 	return r, true
 }
 
-// sparesDrained reports whether a late sender is still worth waiting for, because only drained sites could take its place.
+// isOnlyUndrained reports whether a late sender is still worth waiting for, because only drained sites could take its place.
 // Unless it has said that its encoder is not delivering, it has until the slot's deadline.
 // One that has been in time has until just one more route can be tried by the last deadline.
-func (c *Contest) sparesDrained(sc *Scene, sender outcome.Site) bool {
+func (c *Contest) isOnlyUndrained(sc *Scene, sender outcome.Site) bool {
 	from := &sc.Peers[sender]
 	if from.Drained || from.Ejects.Has(sender) {
 		return false

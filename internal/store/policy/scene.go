@@ -102,13 +102,13 @@ type Peer struct {
 	FlowsUntil        time.Duration // its bytes have lately come at MinRate or more, unless this is past
 }
 
-// OverloadedAfter sets Behind. Whom sites eject or suspect then changes from moment to moment, and they would disagree
+// MarkOverloaded says that the stores are short of time. Whom sites eject or suspect then changes from moment to moment, and they would disagree
 // about the route, so it goes by the order alone, but round a site that is mute: a dead one stays live to them for many seconds.
-func (sc *Scene) OverloadedAfter() {
+func (sc *Scene) MarkOverloaded() {
 	sc.Overloaded = true
 	for site := range sc.Peers {
 		peer := &sc.Peers[site]
-		peer.Refuses = peer.Ejects == 1<<outcome.Sites-1
+		peer.Refuses = peer.Ejects == outcome.AllSites
 		peer.Ejects, peer.Prompt = 0, peer.Live && !peer.Mute
 	}
 }
@@ -119,6 +119,9 @@ func (sc *Scene) MayGiveUp(c *Contest) bool {
 }
 
 func (sc *Scene) holds(v outcome.Value) bool { return !v.IsGap() && slices.Contains(sc.Held[:], v) }
+
+// isPressing reports whether live is waiting for the slot, and its deadline has passed.
+func (sc *Scene) isPressing() bool { return sc.Overdue && !sc.Old }
 
 func (sc *Scene) hasCopy() bool { return !sc.Held[0].IsGap() }
 

@@ -43,5 +43,5 @@ func (c *Contest) knowsOnly(route Route) bool {
 			return false
 		}
 	}
-	return sent.Provenance.IsZero() && c.Spared == 0
+	return sent.Provenance.IsZero() && c.Reprieved == 0
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Every duration of a store is in this file, or is one of the cluster file's repair_after and wait_for_site.
-// None bears on safety but MaxLease and WitnessWait. A test holds docs/timeouts.md to these values.
+// None bears on safety but MaxLease and WitnessWait. A test holds docs/developers/timeouts.md to these values.
 //
 // Waits for someone else are counted in running time, which passes only while the store gets to
 // run: a store that is paused or starved has heard nothing, so silence proves nothing to it.
@@ -146,13 +146,13 @@ const (
 	// Comeback is how long after a start, or after two sites meet, live slots wait for copies that encoders have kept.
 	// It leaves their gaps time to be listed within 5 s.
 	Comeback = 3500 * time.Millisecond
-	// LongestHoldUp is how long an old slot waits for an absent site while full disks refuse live until it is decided.
+	// LongestBlock is how long an old slot waits for an absent site while full disks refuse live until it is decided.
 	// It leaves encoders most of their keep in which to send what was refused.
-	LongestHoldUp = 45 * time.Second
+	LongestBlock = 45 * time.Second
 
 	// RecoverAfter is how long nobody must have had anything to add before a recovery ends.
 	RecoverAfter = 3 * time.Second
-	// StuckFor is how long peers may fail to decide a slot that this store abstains from, or to membership it.
+	// StuckFor is how long peers may fail to decide a slot that this store abstains from, or to readmit it.
 	StuckFor = 30 * time.Second
 	// EndLead is how long before its time an end is decided, so that packagers know it by the last slot.
 	// It is well inside config.MinNotice, so no file that puts the end off can still be accepted.
@@ -294,7 +294,7 @@ const (
 func gapLimits(segment, waitForSite time.Duration) gaprule.Limits {
 	return gaprule.Limits{
 		Patience: Patience(segment, false), LastDeadline: LastDeadline(segment),
-		Comeback: Comeback, Rejoin: 2 * RejoinSpread, PresumedDown: PresumedDown, WaitForSite: waitForSite, LongestHoldUp: LongestHoldUp, Suspect: Suspect,
+		Comeback: Comeback, Rejoin: 2 * RejoinSpread, PresumedDown: PresumedDown, WaitForSite: waitForSite, LongestBlock: LongestBlock,
 	}
 }
 

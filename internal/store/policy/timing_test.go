@@ -43,7 +43,7 @@ func spelled(d time.Duration) *regexp.Regexp {
 }
 
 func TestTheManualHasEveryDuration(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/timeouts.md")
+	manual, err := os.ReadFile("../../../docs/developers/timeouts.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,15 +53,15 @@ func TestTheManualHasEveryDuration(t *testing.T) {
 			name := match[1]
 			listed[name] = true
 			if d, known := all[name]; !known {
-				t.Errorf("docs/timeouts.md names %s, which timing.go lacks", name)
+				t.Errorf("docs/developers/timeouts.md names %s, which timing.go lacks", name)
 			} else if !spelled(d).MatchString(row) {
-				t.Errorf("%s is %v, but docs/timeouts.md says:\n%s", name, d, row)
+				t.Errorf("%s is %v, but docs/developers/timeouts.md says:\n%s", name, d, row)
 			}
 		}
 	}
 	for name, d := range all {
 		if !listed[name] {
-			t.Errorf("no row of docs/timeouts.md names `%s`, which is %v", name, d)
+			t.Errorf("no row of docs/developers/timeouts.md names `%s`, which is %v", name, d)
 		}
 	}
 }

@@ -35,14 +35,14 @@ func (c *Contest) AwaitsTracks() bool { return c.leadIsOpen }
 
 // followPick brings the gathering up to date.
 func (c *Contest) followPick(sc *Scene) {
-	pick, others := &sc.Pick, c.Others()
+	pick := &sc.Pick
 	if c.leadIsOpen && !pick.LeadIsOpen {
 		c.changedAt, c.settled = sc.Now, moment{} // whoever was next to vote could not until now
 	}
 	if pick.Provenance != c.Picked {
 		c.Picked, c.contested, c.settled, c.awaited = pick.Provenance, moment{at: sc.Now}, moment{}, moment{} // its copies have their own time to come
 	}
-	inReach := sc.Peers[others[0]].Live || sc.Peers[others[1]].Live
+	inReach := c.hasLivePeer(sc)
 	c.leadIsOpen = pick.LeadIsOpen
 	c.mayMix.note(inReach && (pick.LeadIsOpen || !c.Picked.IsZero()), sc.Now)
 	c.unsettled = pick.LeadIsOpen && pick.Unsettled && !c.pastDeadline(sc) && c.Mine().Stage <= paxos.NoCopy
@@ -96,7 +96,7 @@ func (c *Contest) keepsSlotWhole(sc *Scene, v outcome.Value) bool {
 	case v.Provenance.IsZero():
 		return true
 	case !pick.LeadIsOpen:
-		return !sc.isOdd(v) || c.pastDeadline(sc) && (c.isBoundTo(sc, v) || !c.pickIsInReach(sc) || sc.pickedCopy().IsGap() && c.waitedInVain(sc))
+		return !sc.isOdd(v) || c.pastDeadline(sc) && (c.isBoundTo(sc, v) || c.givesUpPick(sc))
 	case !sc.IsLead:
 		return false
 	case pick.HasGathered(v.Provenance):
@@ -115,8 +115,7 @@ func (c *Contest) keepsOfferForLead(sc *Scene, v outcome.Value) bool {
 	if sc.IsLead || !sc.Pick.LeadIsOpen || !sc.Pick.Inactive || v == sc.OwnCopy {
 		return false
 	}
-	others := c.Others()
-	return slices.ContainsFunc(others[:], func(peer outcome.Site) bool {
+	return c.anyPeer(func(peer outcome.Site) bool {
 		return c.Records[peer].Offer.Value == v && !c.Lost[peer] && sc.Peers[peer].Prompt
 	})
 }
@@ -142,6 +141,11 @@ func (c *Contest) isBoundTo(sc *Scene, v outcome.Value) bool {
 func (c *Contest) waitedInVain(sc *Scene) bool {
 	since := max(c.settled.at, c.overdue.at)
 	return c.settled.set && sc.over(sc.Now-since, sc.Segment) && c.quiet(sc, sc.RepairAfter) && !sc.Pick.Fetching
+}
+
+// givesUpPick reports whether no copy that goes with the pick can be expected any more.
+func (c *Contest) givesUpPick(sc *Scene) bool {
+	return !c.pickIsInReach(sc) || sc.pickedCopy().IsGap() && c.waitedInVain(sc)
 }
 
 // pickIsInReach reports whether this site or a peer that delivers has a copy that goes with the pick.
@@ -177,9 +181,9 @@ func (c *Contest) pickedCopyAt(sc *Scene, peer outcome.Site) outcome.Value {
 	return outcome.Value{}
 }
 
-// Spare returns a copy that goes with the pick, if this site has spent its offer on one that does not, or else a gap.
+// Alternative returns a copy that goes with the pick, if this site has spent its offer on one that does not, or else a gap.
 // The site lends that copy, and may propose it.
-func (c *Contest) Spare(sc *Scene) outcome.Value {
+func (c *Contest) Alternative(sc *Scene) outcome.Value {
 	if !sc.isOdd(c.Records[c.Me].Offer.Value) {
 		return outcome.Value{}
 	}

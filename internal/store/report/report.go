@@ -19,17 +19,17 @@ import (
 
 // Status is a store's account of itself.
 type Status struct {
-	Name        string          `json:"name"`
-	Site        string          `json:"site"`
-	Tiebreaker  bool            `json:"tiebreaker,omitempty"` // its site is
-	Voting      bool            `json:"voting"`               // on every channel of its share
-	Reason      string          `json:"reason,omitempty"`     // why not
-	LostState   bool            `json:"forgot"`               // it lost its disk, and waits for peers to admit it
-	HoldsBack   bool            `json:"holds_back,omitempty"` // it has recovered, but for slots that a node out of reach may know
-	Incarnation uint32          `json:"incarnation"`
-	Peers       []PeerStatus    `json:"peers"`
-	Channels    []ChannelStatus `json:"channels"`
-	Counters    Counters        `json:"counters"`
+	Name          string          `json:"name"`
+	Site          string          `json:"site"`
+	Tiebreaker    bool            `json:"tiebreaker,omitempty"` // its site is
+	Voting        bool            `json:"voting"`               // on every channel of its share
+	Reason        string          `json:"reason,omitempty"`     // why not
+	LostState     bool            `json:"forgot"`               // it lost its disk, and waits for peers to admit it
+	AwaitsWitness bool            `json:"holds_back,omitempty"` // it has recovered, but for slots that a node out of reach may know
+	Incarnation   uint32          `json:"incarnation"`
+	Peers         []PeerStatus    `json:"peers"`
+	Channels      []ChannelStatus `json:"channels"`
+	Counters      Counters        `json:"counters"`
 
 	// LateCopies counts, by channel, those that the archives do not have yet.
 	LateCopies map[string]int `json:"late_copies,omitempty"`

@@ -20,12 +20,12 @@ type Channel struct {
 
 	Archives *Recordings
 
-	disk       *Disk
-	pairRoom   pairRoom
-	heldUpRoom pairRoom      // the same, for slots that may not use the reserve
-	namedAt    time.Duration // when the plan last had the channel
-	inPlan     bool          // the plan has this store among the channel's voters
-	askedAt    time.Duration // see AskPeers
+	disk        *Disk
+	pairRoom    pairRoom
+	blockedRoom pairRoom      // the same, for slots that may not use the reserve
+	namedAt     time.Duration // when the plan last had the channel
+	inPlan      bool          // the plan has this store among the channel's voters
+	askedAt     time.Duration // see AskPeers
 }
 
 // Reset forgets all that is known of a channel whose slots have come to mean other times.

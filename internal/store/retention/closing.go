@@ -2,7 +2,6 @@ package retention
 
 import (
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/plan/config"
 )
 
 // Archives record whole spans, in order, so nothing from a channel's first undecided span on can be freed before that
@@ -25,10 +24,5 @@ func (ch *Channel) CanWait(n timeline.Slot) bool {
 
 // firstUndecided returns the first slot that some track has yet to decide, in the membership of slot n.
 func (ch *Channel) firstUndecided(n timeline.Slot) timeline.Slot {
-	first := config.Forever
-	for _, t := range ch.Tracks {
-		hole, _ := t.Ledger().Hole(max(ch.ArchivedBelow(), ch.MembershipAt(n).From), config.Forever)
-		first = min(first, hole)
-	}
-	return first
+	return ch.FirstUndecided(max(ch.ArchivedBelow(), ch.MembershipAt(n).From))
 }

@@ -135,7 +135,7 @@ func (ch *Channel) HearStaying(t *slots.Track, p *health.Peer, m *wire.Staying) 
 	if i < 0 || sh.departures[i].nonce != m.Nonce || m.Taking {
 		return
 	}
-	h, site := sh.departures[i], outcome.SiteSet(0).With(p.Site)
+	h, site := sh.departures[i], outcome.Only(p.Site)
 	if m.Keeps {
 		h.keepers |= site
 	} else {

@@ -101,8 +101,8 @@ func (d *Disk) Needless(c slots.Suspect) bool {
 	case ch.LateCopies.Knows(key):
 		return true
 	case decided != nil:
-		spare := d.shedding.step >= inTwoArchives && ch.inTwoArchives(c.Slot)
-		return decided.Val.Held() || decided.Val.Value != c.Value || spare || ch.Expired(c.Slot)
+		isRedundant := d.shedding.step >= inTwoArchives && ch.inTwoArchives(c.Slot)
+		return decided.Val.Held() || decided.Val.Value != c.Value || isRedundant || ch.Expired(c.Slot)
 	case open != nil:
 		return open.Val.Holds(c.Value)
 	}

@@ -11,14 +11,8 @@ import (
 // Media files are deleted whole, and every channel writes to the same ones. So that a few copies
 // which must stay do not hold a file of other channels' bytes, they are moved to the head of the log.
 
-// Placed is a copy, and its slot.
-type Placed struct {
-	slots.Place
-	slots.Copy
-}
-
 // ToMove returns the copies to move next.
-func (d *Disk) ToMove() (batch []Placed) {
+func (d *Disk) ToMove() (batch []slots.Held) {
 	if !d.book.Self.Started() {
 		return nil
 	}
@@ -32,10 +26,10 @@ func (d *Disk) ToMove() (batch []Placed) {
 	bytes := 0
 	for _, p := range d.book.Media.Slots(number) {
 		for _, c := range p.Track.CopiesOf(p.Slot) {
-			placed := Placed{Place: p, Copy: c}
+			held := p.Track.Held(p.Slot, c)
 			isHere := !c.IsGap() && c.At.First <= number && number <= c.At.File
-			if isHere && bytes < policy.MoveBytes && len(batch) < policy.MoveCopies && !slices.Contains(batch, placed) {
-				batch, bytes = append(batch, placed), bytes+int(c.Size)
+			if isHere && bytes < policy.MoveBytes && len(batch) < policy.MoveCopies && !slices.Contains(batch, held) {
+				batch, bytes = append(batch, held), bytes+int(c.Size)
 			}
 		}
 	}
@@ -46,8 +40,8 @@ func (d *Disk) ToMove() (batch []Placed) {
 }
 
 // Moved accounts for a copy whose record now names another place.
-func (d *Disk) Moved(from Placed, to medialog.Location) {
-	from.Track.Retain(from.Slot, slots.Copy{Value: from.Value, At: to})
+func (d *Disk) Moved(from slots.Held, to medialog.Location) {
+	from.Place().Track.Retain(from.Slot, slots.Copy{Value: from.Value, At: to})
 	d.book.Media.Pack(to, from.Size)
 	d.book.Free(from.Copy)
 	d.shedding.moved++

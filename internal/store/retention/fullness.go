@@ -49,7 +49,7 @@ func (ch *Channel) WatchRoom() {
 	}
 	out, now := gaprule.OutOfRoom(disks), ch.Clock.Running()
 	ch.pairRoom.note(out, now)
-	ch.heldUpRoom.note(out || roomyPeers < 2 && ch.AwaitsEarlierSpan(ch.Slot()), now)
+	ch.blockedRoom.note(out || roomyPeers < 2 && ch.AwaitsEarlierSpan(ch.Slot()), now)
 }
 
 // PairHasRoom reports whether two of the voters in reach could save a slot.
@@ -58,23 +58,23 @@ func (ch *Channel) PairHasRoom() bool { return !ch.pairRoom.out }
 // NoteRoom tells a range's scene of it. Under pressure, the slots of later spans wait for the first that is undecided.
 // Every slot below opened is open or decided.
 func (ch *Channel) NoteRoom(sp *slots.Span, opened timeline.Slot, scene *policy.Scene) {
-	if sp.Val.Spared != 0 {
+	if sp.Val.Reprieved != 0 {
 		ch.WatchRoom() // a peer that had room may have gone this instant
 	}
 	room := &ch.pairRoom
-	if ch.heldUpRoom.until > max(room.until, scene.Now) && ch.IsHeldUp(sp.From) {
-		room = &ch.heldUpRoom
+	if ch.blockedRoom.until > max(room.until, scene.Now) && ch.IsBlocked(sp.From) {
+		room = &ch.blockedRoom
 	}
 	scene.Room = gaprule.Room{ShortFor: scene.Now - room.since, Wait: max(room.until-scene.Now, 0)}
-	holdsUpLive := ch.heldUpRoom.out && ch.Room.AtReserve
-	if sp.Val.Spared == 0 && !holdsUpLive {
+	blocksLive := ch.blockedRoom.out && ch.Room.AtReserve
+	if sp.Val.Reprieved == 0 && !blocksLive {
 		return
 	}
 	scene.Room.SpanOver = ch.SpanOf(sp.From) < ch.SpanOf(ch.Slot()) && ch.isNextToArchive(sp.From)
-	if holdsUpLive && scene.Room.SpanOver {
-		scene.Room.HoldsUpFor = scene.Now - ch.heldUpRoom.since
+	if blocksLive && scene.Room.SpanOver {
+		scene.Room.BlocksFor = scene.Now - ch.blockedRoom.since
 	}
-	if room.out && ch.isNextToArchive(sp.From) && ch.lacksOnlySpared(sp.From, opened) {
+	if room.out && ch.isNextToArchive(sp.From) && ch.lacksOnlyReprieved(sp.From, opened) {
 		scene.Room.Wait = 0 // the room may come only from archiving this span
 	}
 }
@@ -85,13 +85,13 @@ func (ch *Channel) isNextToArchive(n timeline.Slot) bool {
 	return start <= max(ch.Cfg.First, ch.ArchivedBelow()) || ch.InOneArchive(start-1)
 }
 
-// lacksOnlySpared reports whether slot n's span is over and the first undecided, and all that it lacks waits only for room.
-func (ch *Channel) lacksOnlySpared(n, opened timeline.Slot) bool {
+// lacksOnlyReprieved reports whether slot n's span is over and the first undecided, and all that it lacks waits only for room.
+func (ch *Channel) lacksOnlyReprieved(n, opened timeline.Slot) bool {
 	first, end := ch.firstUndecided(n), (ch.SpanOf(n)+1)*ch.Cfg.Slots(ch.Cluster.ArchiveSpan)
 	if ch.SpanOf(first) != ch.SpanOf(n) || end > opened {
 		return false
 	}
 	return !slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool {
-		return slices.ContainsFunc(t.Open().Within(first, end), func(sp slots.Span) bool { return sp.Val.Spared == 0 })
+		return slices.ContainsFunc(t.Open().Within(first, end), func(sp slots.Span) bool { return sp.Val.Reprieved == 0 })
 	})
 }

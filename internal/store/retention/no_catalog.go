@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"time"
 
-	"lockstep/internal/base/span"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/holdings"
 	"lockstep/internal/protocol/wire"
 )
 
-// From the first node of a rolling upgrade until the import, reports carry no terms. A store then takes each region to want
+// Until an upgrade's import, and from a packager on a borrowed share, reports carry no terms. A store then takes each region to want
 // everything. A slot must be in enough archives both by the plan's retentions and by those that the regions last stated.
 
 // basis is what a report with no terms rests on.
@@ -40,14 +39,6 @@ func (p Plan) keeps(name string) time.Duration {
 // upToLasting takes a retention in which zero is for ever.
 func upToLasting(retention time.Duration) time.Duration {
 	return min(cmp.Or(retention, wire.Lasting), wire.Lasting)
-}
-
-// verifiedBy takes the mark of a release that lists no ranges at its word.
-func verifiedBy(m *wire.Archived) Slots {
-	if m.Verifies {
-		return m.Verified
-	}
-	return below(m.Below).Union(span.Range(max(m.AlsoFrom, 0), m.AlsoTo))
 }
 
 func (b *basis) isOf(m *wire.Archived) bool {

@@ -144,7 +144,7 @@ func (r *report) repeats(earlier *report) bool {
 // has said of later slots. It does not if its word is new or goes back: the archive may be a restored backup.
 func (r *report) take(packager string, m *wire.Archived, now time.Duration) {
 	last, known := r.speakers[packager]
-	verified := verifiedBy(m)
+	verified := m.Verified
 	trails := known && last.below <= m.Below && m.Below < r.below
 	if trails && r.Terms.Serial == m.Terms.Serial && r.basis.isOf(m) {
 		verified = verified.Union(r.Verified.Minus(below(m.Below)))
@@ -378,12 +378,6 @@ func (ch *Recordings) RecordedBelow() timeline.Slot { return ch.counted().record
 
 // onceRecordedBelow is the same for one archive.
 func (ch *Recordings) onceRecordedBelow() timeline.Slot { return ch.counted().recorded.once }
-
-// ReportedBelow is RecordedBelow, whether or not the archives can be reached now.
-func (ch *Recordings) ReportedBelow() timeline.Slot {
-	_, reported := ch.weigh(func(*report) bool { return true })
-	return reported.twice
-}
 
 // Furthest returns the slot that some archive was last heard to have reached, in this run or an earlier one.
 func (ch *Recordings) Furthest() (n timeline.Slot) {

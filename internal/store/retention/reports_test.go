@@ -53,14 +53,14 @@ func (r *rig) putInForce(retentions ...time.Duration) {
 // report has some regions say that they have come to the end of a set, and verified that.
 func (r *rig) report(verified Slots, regions ...int) {
 	for _, i := range regions {
-		r.say(i, wire.Archived{Bookmark: outcome.Bookmark{Below: verified[len(verified)-1]}, Verifies: true, Verified: verified, Terms: r.terms})
+		r.say(i, wire.Archived{Bookmark: outcome.Bookmark{Below: verified[len(verified)-1]}, Verified: verified, Terms: r.terms})
 	}
 }
 
-// reportUnder is report from a release with no catalog.
+// reportUnder is report from a packager with no catalog.
 func (r *rig) reportUnder(keeps time.Duration, n timeline.Slot, regions ...int) {
 	for _, i := range regions {
-		r.say(i, wire.Archived{Bookmark: outcome.Bookmark{Below: n}, Keeps: keeps, Holds: new(config.Channel).HoldsID()})
+		r.say(i, wire.Archived{Bookmark: outcome.Bookmark{Below: n}, Verified: below(n), Keeps: keeps, Holds: new(config.Channel).HoldsID()})
 	}
 }
 

@@ -1,18 +1,15 @@
 package retention
 
 import (
-	"slices"
-
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
-	"lockstep/internal/store/slots"
 )
 
 // Deciding a span takes room, and only archiving it frees any. A disk that filled with later spans could therefore empty
 // only by a gap. So, as in the banker's algorithm, a store never gives those the room that the first undecided spans may need.
 //
-// Invariant: copies that are held up take no more than the disk less its reserve. Whatever else is on the disk is in a first
+// Invariant: copies that are blocked take no more than the disk less its reserve. Whatever else is on the disk is in a first
 // undecided span, and so fits in the reserve, or is before one, and goes when the archives take it. Each store keeps this
 // alone, so stores need not agree on an order. journal/room-to-finish-a-span.md has the argument, and what it assumes.
 
@@ -40,10 +37,10 @@ func (d *Disk) sumReserves() (bytes int64) {
 	return bytes
 }
 
-// IsHeldUp reports whether a span before slot n's has an overdue slot that this store has yet to decide.
-func (ch *Channel) IsHeldUp(n timeline.Slot) bool {
+// IsBlocked reports whether a span before slot n's has an overdue slot that this store has yet to decide.
+func (ch *Channel) IsBlocked(n timeline.Slot) bool {
 	for from, to := range ch.unarchivedBelow(min(ch.spanStart(n), ch.OverdueBelow())).Ranges() {
-		if slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return t.LacksOutcome(from, to) }) {
+		if ch.LacksOutcome(from, to) {
 			return true
 		}
 	}
@@ -56,7 +53,7 @@ func (ch *Channel) spanStart(n timeline.Slot) timeline.Slot {
 
 // AwaitsEarlierSpan reports whether the disk takes no copy of slot n until an earlier span is decided.
 func (ch *Channel) AwaitsEarlierSpan(n timeline.Slot) bool {
-	return ch.Room.AtReserve && ch.IsHeldUp(n)
+	return ch.Room.AtReserve && ch.IsBlocked(n)
 }
 
 // unarchivedBelow returns the slots below end that this store votes on, and that the archives lack.

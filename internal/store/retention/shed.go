@@ -116,7 +116,7 @@ func (d *Disk) shedFiles(bytes int64) {
 		if _, known := liveFrom[ch]; !known {
 			liveFrom[ch] = ch.keptFrom()
 		}
-		// A spare copy of what is archived is worth less than the live media that is about to be refused.
+		// A redundant copy of what is archived is worth less than the live media that is about to be refused.
 		mayGo := p.slot < liveFrom[ch] || sh.step >= inTwoArchives && d.book.Room.Urgent
 		if size := int64(e.Size); mayGo && p.shed(e, sh.step) {
 			bytes -= size
@@ -127,7 +127,7 @@ func (d *Disk) shedFiles(bytes int64) {
 // shed gives up a copy, or starts to, if it is of the step's kind. Who else holds it is only a hint
 // here, and a departure asks for their word.
 func (p place) shed(e *slots.Entry, kind step) bool {
-	others := e.Sites() &^ outcome.SiteSet(0).With(p.ch.Site)
+	others := e.Sites().Without(p.ch.Site)
 	switch kind {
 	case atTwoSites:
 		return p.t.SafeElsewhere(p.slot, e) && p.depart(e, kind)

@@ -53,10 +53,7 @@ func (ch *Channel) deciding() (deciding Slots) {
 		if !m.Member {
 			continue
 		}
-		for _, t := range ch.Tracks {
-			hole, _ := t.Ledger().Hole(max(m.From, recent), config.Forever)
-			from = min(from, hole)
-		}
+		from = min(from, ch.FirstUndecided(max(m.From, recent)))
 		deciding = deciding.Union(span.Range(max(from, m.From), min(m.To, ch.Slot()+ch.Cfg.Slots(decidingSegments))))
 	}
 	return deciding

@@ -14,8 +14,8 @@ type Status struct {
 	Unarchived  []string `json:"unarchived,omitempty"`
 	LateRegions []string `json:"late_regions,omitempty"`
 	Moved       int64    `json:"moved"` // copies moved out of files that were mostly unused
-	// HeldUp says that the disk is under pressure, and some channel's live slots lie beyond an overdue, undecided span.
-	HeldUp bool `json:"held_up,omitempty"`
+	// Blocked says that the disk is under pressure, and some channel's live slots lie beyond an overdue, undecided span.
+	Blocked bool `json:"held_up,omitempty"`
 	// GivenUp counts the copies given up, by where else they were. The counts of those left to archives outlast a restart.
 	GivenUp map[string]int64 `json:"given_up,omitempty"`
 }
@@ -31,7 +31,7 @@ func (d *Disk) Status() Status {
 		if ch.Cfg == nil || ch.Room.Spare >= 0 || !ch.IsMember() {
 			continue
 		}
-		status.HeldUp = status.HeldUp || ch.Slot() < ch.Cfg.End && ch.IsHeldUp(ch.Slot())
+		status.Blocked = status.Blocked || ch.Slot() < ch.Cfg.End && ch.IsBlocked(ch.Slot())
 		// A region is late once it lacks a span that another has followed.
 		due := ch.Top() - 2*ch.Cfg.Slots(ch.Cluster.ArchiveSpan)
 		if ch.ArchivedBelow() < due {

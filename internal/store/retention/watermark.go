@@ -69,13 +69,9 @@ func (ch *Channel) Salvaged(c slots.Suspect) {
 // start from the stores alone.
 func (ch *Channel) keptFrom() timeline.Slot {
 	window, recorded := ch.Window(), max(ch.Archives.onceRecordedBelow(), ch.LowWatermark.Below)
-	from := max(recorded, ch.Top()) - 2*window
-	for _, t := range ch.Tracks {
-		// After the source jumps back, the live edge is at a hole, far below the top.
-		hole, _ := t.Ledger().Hole(recorded, config.Forever)
-		from = min(from, ch.Cfg.SegmentStart(hole)-window-ch.Cfg.LeadIn())
-	}
-	return from
+	// After the source jumps back, the live edge is at a hole, far below the top.
+	edge := ch.Cfg.SegmentStart(ch.FirstUndecided(recorded))
+	return min(max(recorded, ch.Top())-2*window, edge-window-ch.Cfg.LeadIn())
 }
 
 // hearsReports reports whether packagers tell this store of their archives. They do not know of a store that voted for a
@@ -93,9 +89,7 @@ func (ch *Channel) AskPeers() {
 		return
 	}
 	ch.askedAt = ch.Clock.Now.Mono
-	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
-		ch.Tell(p, &wire.Want{From: slots.BeforeAll, To: slots.BeforeAll + 1})
-	}
+	ch.TellVoters(ch.Slot(), &wire.Want{From: slots.BeforeAll, To: slots.BeforeAll + 1})
 }
 
 // AnswerPeer answers AskPeers.

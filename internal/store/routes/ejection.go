@@ -52,7 +52,7 @@ func (ch *Channel) Eject(tardy outcome.SiteSet, sites *policy.Sites) (count int6
 	now := ch.Clock.Now.Mono
 	for site := range outcome.Site(outcome.Sites) {
 		p := &ch.ejecting.late[site]
-		if !tardy.Has(site) || ch.Clock.Overloaded() || !sites.Peers[site].Prompt || p.Holds(now) || now < ch.ejecting.turningUntil {
+		if !tardy.Has(site) || ch.Clock.Overloaded() || !sites.Peers[site].Prompt || p.Applies(now) || now < ch.ejecting.turningUntil {
 			continue
 		}
 		p.Note(now, policy.FirstEjection, false)
@@ -76,9 +76,9 @@ func (ch *Channel) ejectionsToState() outcome.SiteSet {
 func (ch *Channel) ejections() outcome.SiteSet {
 	ejections := ch.suspected()
 	if ch.supply.Refusing() {
-		return 1<<outcome.Sites - 1
+		return outcome.AllSites
 	}
-	if !ch.supply.Fed() || ch.ejecting.late[ch.Site].Holds(ch.Clock.Now.Mono) || ch.Comparison.LostLately() {
+	if !ch.supply.Fed() || ch.ejecting.late[ch.Site].Applies(ch.Clock.Now.Mono) || ch.Comparison.LostLately() {
 		ejections = ejections.With(ch.Site)
 	}
 	return ejections
@@ -131,11 +131,11 @@ func (ch *Channel) suspected() outcome.SiteSet {
 		}
 		for _, e := range [...]*health.Ejection{&p.Ejection, &ch.ejecting.late[p.Site]} {
 			switch {
-			case !e.Holds(now):
+			case !e.Applies(now):
 			case ch.supply.StatedBy(p).Ejects.Has(p.Site): // it had no share to pass on
 				unfed = unfed.With(p.Site)
 			case cause == nil || e.Explains(cause):
-				cause, slight = e, outcome.SiteSet(0).With(p.Site)
+				cause, slight = e, outcome.Only(p.Site)
 			case !cause.Explains(e):
 				slight = slight.With(p.Site)
 			}
@@ -148,7 +148,7 @@ func (ch *Channel) suspected() outcome.SiteSet {
 // its seat and may not vote yet, while they can. A route through it would hold a slot up until it may.
 func (ch *Channel) grave() (sites outcome.SiteSet) {
 	now := ch.Clock.Now.Mono
-	standsAside := ch.Self.Disk.Holds(now) || ch.leases.IsWaitingOut() && ch.HasReadyPair(ch.Slot())
+	standsAside := ch.Self.Disk.Applies(now) || ch.leases.IsWaitingOut() && ch.HasReadyPair(ch.Slot())
 	for _, p := range ch.MembershipAt(ch.Slot()).Peers {
 		if p != nil && (standsAside || p.Ejection.Grave(now)) {
 			sites = sites.With(p.Site)

@@ -42,7 +42,7 @@ func (m *measures) writing(site outcome.Site) time.Duration {
 func (m *measures) slowRoutes(first outcome.Site, before wire.Routes) wire.Routes {
 	pair := func(a, b outcome.Site) time.Duration { return max(m.decidedAt(a, b), m.decidedAt(b, a)) }
 	slow := m.laterThan(min(pair(0, 1), pair(1, 2), pair(2, 0)), before)
-	a, b := (first+1)%outcome.Sites, (first+2)%outcome.Sites
+	a, b := first.Others()
 	if with := slow.BothWays(first); with.Has(a) && with.Has(b) {
 		return m.laterThan(min(m.decidedAt(a, b), m.decidedAt(b, a)), before)
 	}
@@ -51,9 +51,9 @@ func (m *measures) slowRoutes(first outcome.Site, before wire.Routes) wire.Route
 
 // slowerWay is slowRoutes for a cluster with a tiebreaker, which is never a way round. Only one direction between the other two can be slow.
 func (m *measures) slowerWay(tiebreaker outcome.Site, before wire.Routes) (slow wire.Routes) {
-	a, b := (tiebreaker+1)%outcome.Sites, (tiebreaker+2)%outcome.Sites
+	a, b := tiebreaker.Others()
 	later := m.laterThan(min(m.decidedAt(a, b), m.decidedAt(b, a)), before)
-	slow[a], slow[b] = later[a]&outcome.SiteSet(0).With(b), later[b]&outcome.SiteSet(0).With(a)
+	slow[a], slow[b] = later[a]&outcome.Only(b), later[b]&outcome.Only(a)
 	return slow
 }
 

@@ -45,7 +45,7 @@ func (ch *Channel) MarkFetchFailing(sites *policy.Sites, n timeline.Slot) {
 func (ch *Channel) markTrailing(sites *policy.Sites, n timeline.Slot) {
 	peers := ch.MembershipAt(n).Peers
 	for site, p := range peers {
-		if p != nil && p.FetchesTrail(peers[0+1+2-ch.Site-p.Site]) {
+		if p != nil && p.FetchesTrail(peers[ch.Site.Third(p.Site)]) {
 			sites.Peers[site].FetchFailing, sites.Peers[site].FetchFailingSince = true, ch.Clock.Running()
 		}
 	}

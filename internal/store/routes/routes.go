@@ -73,7 +73,7 @@ func (ch *Channel) sites(n timeline.Slot, unfit outcome.SiteSet) policy.Sites {
 		sites.Peers[site].Drained = ch.Cluster.Drained(outcome.Site(site), ch.Cfg, n)
 		look, site := &sites.Peers[site], outcome.Site(site)
 		if ch.sendsThoughSlow(site, look.Ejects, n) {
-			look.Ejects &^= outcome.SiteSet(0).With(site)
+			look.Ejects = look.Ejects.Without(site)
 		}
 		if unfit.Has(site) || !ch.Cfg.Trusts(site, n) || ch.IsTiebreaker(site) { // it has nothing to send, whether or not it knows
 			look.Ejects = look.Ejects.With(site)
@@ -96,7 +96,7 @@ func (ch *Channel) sites(n timeline.Slot, unfit outcome.SiteSet) policy.Sites {
 // sendsThoughSlow reports whether a site that has ejected itself is still to send slot n, since a drained one might otherwise.
 // That goes for one whose encoder is delivering, and whose store takes its copies.
 func (ch *Channel) sendsThoughSlow(site outcome.Site, ejects outcome.SiteSet, n timeline.Slot) bool {
-	const refusing = 1<<outcome.Sites - 1
+	const refusing = outcome.AllSites
 	if !ejects.Has(site) || ejects == refusing || ch.Cluster.Drained(site, ch.Cfg, n) || !ch.delivers(site, n) {
 		return false
 	}

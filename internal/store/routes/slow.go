@@ -24,7 +24,7 @@ type slowRoutes struct {
 
 	comparedAt time.Duration
 	streak     int            // comparisons in a row that came out otherwise
-	penalty    health.Penalty // a link or a disk may be quick only for as long as it is spared
+	penalty    health.Penalty // a link or a disk may be quick only for as long as it is avoided
 }
 
 func (s *slowRoutes) at(n timeline.Slot) wire.Routes {
@@ -92,7 +92,7 @@ func (ch *Channel) judgeRoutes(m *measures) {
 		found = m.slowerWay(tiebreaker, s.Routes)
 	}
 	both := found.Union(s.Routes)
-	if s.streak++; found == s.Routes || both == s.Routes && s.penalty.Holds(now) {
+	if s.streak++; found == s.Routes || both == s.Routes && s.penalty.Applies(now) {
 		s.streak = 0
 	}
 	// A channel that is just going on air has no steady pictures to keep.
@@ -137,7 +137,8 @@ func ejectSlowPairs(sites *policy.Sites, slow wire.Routes) {
 		return
 	}
 	for site := range outcome.Site(outcome.Sites) {
-		a, b, own := (site+1)%outcome.Sites, (site+2)%outcome.Sites, sites.Peers[site].Ejects
+		a, b := site.Others()
+		own := sites.Peers[site].Ejects
 		ejectedByBoth := sites.Peers[a].Ejects.Has(site) && sites.Peers[b].Ejects.Has(site)
 		if ejectedByBoth || own.Has(a) && own.Has(b) {
 			return

@@ -36,7 +36,7 @@ func (t *Track) enterAbsent(from, to timeline.Slot) {
 			end = min(old.To, to)
 		}
 		if old != nil && old.Val.held {
-			t.Channel.Free(Copy{old.Val.Value, old.Val.at})
+			t.Channel.Free(old.Val.Copy())
 		}
 		if old == nil || !old.Val.IsAbsent() {
 			t.put(from, end, absent)

@@ -93,6 +93,13 @@ func (ch *Channel) Tell(p *health.Peer, m wire.Message) {
 	}
 }
 
+// TellVoters is Tell for the other voters of slot n.
+func (ch *Channel) TellVoters(n timeline.Slot, m wire.Message) {
+	for _, p := range ch.MembershipAt(n).Peers {
+		ch.Tell(p, m)
+	}
+}
+
 // Reconsider has every range in play stepped, because something that they all depend on has changed.
 func (ch *Channel) Reconsider() {
 	ch.News++
@@ -112,6 +119,13 @@ func (ch *Channel) Rest(a agenda.Age) time.Duration {
 // WakeFor has the ranges of slot n's age looked at within so much time.
 func (ch *Channel) WakeFor(n timeline.Slot, within time.Duration) {
 	ch.Due.Wake(agenda.AgeOf(ch.Cfg != nil && n < ch.LiveFrom()), ch.Clock.Running()+within)
+}
+
+// makeDue has a range stepped at the next tick, whatever its age.
+func (ch *Channel) makeDue(r *Range) {
+	r.DueAt = 0
+	ch.Due.Wake(agenda.Live, ch.Clock.Running())
+	ch.Due.Wake(agenda.Old, ch.Clock.Running())
 }
 
 // Wipe frees every copy and leaves the channel as it was when it was added. It must have no outcome.

@@ -12,10 +12,7 @@ import (
 )
 
 // Copy is a complete segment on this store's disk.
-type Copy struct {
-	outcome.Value
-	At medialog.Location
-}
+type Copy = late.Copy
 
 // CopiesOf returns slot n's late or decided copy, or else all its undecided ones. The rest are zero.
 func (t *Track) CopiesOf(n timeline.Slot) (all [outcome.Sites]Copy) {
@@ -42,14 +39,15 @@ func (t *Track) LateKey(n timeline.Slot) late.Key {
 
 // IsGap reports whether slot n is known to be a gap in pictures or sound. Its late copy may outlast its outcome.
 func (t *Track) IsGap(n timeline.Slot) bool {
-	e := t.Decided(n)
-	return e != nil && e.Val.IsMissing() || t.Channel.LateCopies.Knows(t.LateKey(n)) || n < t.Channel.LowWatermark.Below && t.oldGaps.Has(n)
+	if e := t.Decided(n); e != nil && e.Val.IsMissing() {
+		return true
+	}
+	return t.Channel.LateCopies.Knows(t.LateKey(n)) || n < t.Channel.LowWatermark.Below && t.oldGaps.Has(n)
 }
 
 // LateCopy returns that of the gap in slot n, if it has one.
 func (t *Track) LateCopy(n timeline.Slot) (Copy, bool) {
-	c, held := t.Channel.LateCopies.Held(t.LateKey(n))
-	return Copy(c), held
+	return t.Channel.LateCopies.Held(t.LateKey(n))
 }
 
 // KeepOpen takes a durable copy of a range's one slot. isOwn says that this site's encoder made it.
@@ -100,8 +98,8 @@ func (t *Track) KeepDecided(n timeline.Slot, c Copy, isOwn bool) {
 	}
 }
 
-// NoteSpare says that this site's encoder has completed slot n, if that has been decided with media, and reports whether it has.
-func (t *Track) NoteSpare(n timeline.Slot) bool {
+// NoteUnread says that this site's encoder has completed slot n, if that has been decided with media, and reports whether it has.
+func (t *Track) NoteUnread(n timeline.Slot) bool {
 	e := t.Decided(n)
 	if e == nil || e.Val.IsGap() || e.Val.IsMissing() {
 		return false
@@ -177,7 +175,7 @@ func (t *Track) DropBytes(n timeline.Slot, keepers outcome.SiteSet, forGood bool
 	t.Channel.Free(e.Copy())
 	e.held, e.at, e.Holders = false, medialog.Location{}, e.Holders|keepers
 	if forGood {
-		e.Holders &^= outcome.SiteSet(0).With(t.Channel.Site)
+		e.Holders = e.Holders.Without(t.Channel.Site)
 	}
 	t.put(n, n+1, e)
 }
@@ -216,7 +214,7 @@ func (b *Book) EachCopy(visit func(Place, Copy)) {
 		}
 	}
 	for _, ch := range b.channels {
-		b.LateCopies.EachHeld(ch.ID, func(key late.Key, c late.Copy) { visit(Place{ch.Tracks[key.Track], key.Slot}, Copy(c)) })
+		b.LateCopies.EachHeld(ch.ID, func(key late.Key, c Copy) { visit(Place{ch.Tracks[key.Track], key.Slot}, c) })
 	}
 	for _, u := range b.Suspects.queue {
 		visit(u.Place, u.Copy)

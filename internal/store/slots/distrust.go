@@ -26,7 +26,7 @@ type regard struct{ trusting, distrusting outcome.SiteSet }
 func (r *Range) HearTrust(peer outcome.Site, distrusts bool) { r.regard.hear(peer, distrusts) }
 
 func (r *regard) hear(peer outcome.Site, distrusts bool) {
-	bit := outcome.SiteSet(0).With(peer)
+	bit := outcome.Only(peer)
 	r.trusting, r.distrusting = r.trusting|bit, r.distrusting&^bit
 	if distrusts {
 		r.trusting, r.distrusting = r.trusting&^bit, r.distrusting|bit

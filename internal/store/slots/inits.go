@@ -166,7 +166,7 @@ func (t *Track) pruneInits() {
 			note(r.Vote.Names)
 		}
 	}
-	t.Channel.LateCopies.EachHeld(t.Channel.ID, func(_ late.Key, c late.Copy) { named[c.Init] = true })
+	t.Channel.LateCopies.EachHeld(t.Channel.ID, func(_ late.Key, c Copy) { named[c.Init] = true })
 	in.known = slices.DeleteFunc(in.known, func(known namedInit) bool { return !named[known.digest] })
 	in.needed, in.last = len(in.known), namedInit{}
 }

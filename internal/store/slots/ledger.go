@@ -30,7 +30,7 @@ type Entry struct {
 func (e *Entry) Held() bool { return e.held }
 
 // Copy returns those bytes, if they are held.
-func (e *Entry) Copy() Copy { return Copy{e.Value, e.at} }
+func (e *Entry) Copy() Copy { return Copy{Value: e.Value, At: e.at} }
 
 // Own returns what this site's encoder delivered.
 func (e *Entry) Own() Own { return e.own }
@@ -75,7 +75,7 @@ func (t *Track) Enter(from, to timeline.Slot, choice outcome.Choice, mayHaveHeld
 // Inherit enters an outcome for the undecided slots of [from, to), and reports whether there were any.
 // The site no longer counts as a holder, since that was another of its stores.
 func (t *Track) Inherit(from, to timeline.Slot, choice outcome.Choice) (entered bool) {
-	choice.Holders &^= outcome.SiteSet(0).With(t.Channel.Site)
+	choice.Holders = choice.Holders.Without(t.Channel.Site)
 	for from < to {
 		start, end := t.ledger.Hole(from, to)
 		if start >= end {
@@ -127,9 +127,7 @@ func (t *Track) Expire(from, to timeline.Slot) {
 func (t *Track) TellOutcome(from, to timeline.Slot, choice outcome.Choice) {
 	m := &t.Channel.Scratch.Outcome
 	*m = wire.Outcome{Track: t.Index, From: from, To: to, Choice: choice}
-	for _, p := range t.Channel.MembershipAt(from).Peers {
-		t.Channel.Tell(p, m)
-	}
+	t.Channel.TellVoters(from, m)
 }
 
 // hold notes that this store has slot n's bytes, and tells its peers unless the outcome says so.
@@ -170,7 +168,9 @@ func (t *Track) set(from, to timeline.Slot, e Entry) {
 // Needs reports whether a segment would be at fewer than two sites without this store: its site was
 // counted as a holder, or another holder is presumed down. It may come to that if the store has inherited the slot.
 func (t *Track) Needs(n timeline.Slot, e *Entry) bool {
-	return !e.IsGap() && !e.Held() && !t.Channel.TakenDown.Has(n) && (e.Holders&t.Channel.missed(n).With(t.Channel.Site) != 0 || t.Channel.inherited(n))
+	ch := t.Channel
+	isLacked := !e.IsGap() && !e.Held() && !ch.TakenDown.Has(n)
+	return isLacked && (e.Holders&ch.missed(n).With(ch.Site) != 0 || ch.inherited(n))
 }
 
 func (ch *Channel) inherited(n timeline.Slot) bool {
@@ -179,7 +179,7 @@ func (ch *Channel) inherited(n timeline.Slot) bool {
 
 // SafeElsewhere reports whether both other sites are known to hold a segment, and neither is presumed down.
 func (t *Track) SafeElsewhere(n timeline.Slot, e *Entry) bool {
-	return (e.Sites() &^ t.Channel.missed(n)).With(t.Channel.Site) == 1<<outcome.Sites-1
+	return (e.Sites() &^ t.Channel.missed(n)).With(t.Channel.Site) == outcome.AllSites
 }
 
 // missed returns the sites whose store for slot n is presumed down.

@@ -54,5 +54,5 @@ func NoPeerOffers(sp *Span) bool {
 
 // IsLacked is NoPeerOffers, if one has also said that its encoder brings none.
 func IsLacked(sp *Span) bool {
-	return NoPeerOffers(sp) && sp.Val.Empty()&^outcome.SiteSet(0).With(sp.Val.Me) != 0
+	return NoPeerOffers(sp) && sp.Val.Empty().Without(sp.Val.Me) != 0
 }

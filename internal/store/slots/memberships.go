@@ -39,6 +39,9 @@ type Membership struct {
 // Follows reports whether the store works on an open range of the membership.
 func (s *Membership) Follows(r *Range) bool { return s.Mine || !r.copies[0].IsGap() }
 
+// HasLivePeer reports whether either of the other voters is in reach.
+func (s *Membership) HasLivePeer() bool { return slices.ContainsFunc(s.Peers[:], (*health.Peer).Live) }
+
 // Role is what a store does about a slot.
 type Role uint8
 
@@ -66,7 +69,7 @@ func (ch *Channel) IsMember() bool {
 // Looks returns how the peers of slot n look.
 func (ch *Channel) Looks(n timeline.Slot) (looks [outcome.Sites]policy.Peer) {
 	peers := &ch.MembershipAt(n).Peers
-	a, b := (ch.Site+1)%outcome.Sites, (ch.Site+2)%outcome.Sites
+	a, b := ch.Site.Others()
 	looks[a], looks[b] = ch.Peers.Look(peers[a], peers[b]), ch.Peers.Look(peers[b], peers[a])
 	return looks
 }

@@ -6,7 +6,6 @@ import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/fields"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
@@ -23,7 +22,7 @@ const MaxOldGaps = 512
 
 // NoteOldGaps adds slots that are known to be gaps.
 func (t *Track) NoteOldGaps(gaps span.Set[timeline.Slot]) {
-	if len(gaps) == 0 || !t.Channel.Cluster.Gate.Writes(outcome.Corrected) {
+	if len(gaps) == 0 {
 		return
 	}
 	all := t.oldGaps.Union(gaps)

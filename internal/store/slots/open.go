@@ -100,7 +100,7 @@ func (t *Track) join(i int, limit timeline.Slot) {
 func (r *Range) heardAlike(other *Range) bool {
 	sameFiles := r.regard == other.regard && r.plan == other.plan
 	sameLack := r.LackedElsewhere == other.LackedElsewhere && r.DisownedElsewhere == other.DisownedElsewhere
-	return r.Records == other.Records && r.HeardIn == other.HeardIn && r.Spared == other.Spared && sameLack && sameFiles
+	return r.Records == other.Records && r.HeardIn == other.HeardIn && r.Reprieved == other.Reprieved && sameLack && sameFiles
 }
 
 // standsAlone reports whether a range is one slot with media, if only a copy that cannot be read just now.

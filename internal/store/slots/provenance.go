@@ -6,7 +6,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
-	"lockstep/internal/store/agenda"
 )
 
 // Media that is decided beside tracks of another provenance is published as a gap (outcome.Row.Published). This file keeps that rare.
@@ -58,9 +57,7 @@ func (t *Track) WakeOtherTracks(n timeline.Slot) {
 	for _, other := range ch.Tracks {
 		sp := other.open.At(n)
 		if other != t && sp != nil && (sp.Val.AwaitsTracks() || other.OutOfStep(sp)) {
-			sp.Val.DueAt = 0
-			ch.Due.Wake(agenda.Live, ch.Clock.Running())
-			ch.Due.Wake(agenda.Old, ch.Clock.Running())
+			ch.makeDue(&sp.Val)
 		}
 	}
 }

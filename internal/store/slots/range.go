@@ -42,13 +42,13 @@ type Range struct {
 	HeardIn  [outcome.Sites]uint32       // the incarnation that each peer's record is from
 
 	// As of the last step.
-	Role      Role
-	Lending   bool
-	LentSpare outcome.Value // see Contest.Spare
-	CuesDue   bool          // more cues may be on their way
-	SkipsDue  bool          // see catchup.Channel.AwaitsSkips
-	FormatDue bool          // see Track.AwaitsFormat
-	Supply    policy.Supply
+	Role            Role
+	Lending         bool
+	LentAlternative outcome.Value // see Contest.Alternative
+	CuesDue         bool          // more cues may be on their way
+	SkipsDue        bool          // see catchup.Channel.AwaitsSkips
+	FormatDue       bool          // see Track.AwaitsFormat
+	Supply          policy.Supply
 }
 
 // Span is a Range with its slots.
@@ -106,12 +106,6 @@ func (t *Track) IsPlain(sp *Span) bool {
 	}
 	areJudged := r.regard.distrusting != 0 || r.Evidence.Stated() || !r.ownValue.Provenance.IsZero()
 	return !areJudged && !r.InMemory && !r.InLine() && !r.LacksOffered()
-}
-
-// HasNoCopy reports whether a site has said so.
-func (r *Range) HasNoCopy(site outcome.Site) bool {
-	stage := r.Records[site].Stage
-	return stage == paxos.NoCopy || stage == paxos.GivenUp
 }
 
 // LacksOffered reports whether the copy that this site offered has gone bad. It cannot offer any other that it has, so it lends that.

@@ -64,7 +64,7 @@ func (t *Track) AppendSnapshot(b []byte) []byte {
 	b = t.appendOldGaps(t.appendRunInits(b))
 	for i := range t.open {
 		sp := &t.open[i]
-		if sp.Val.Mine().Binding() || sp.Val.HasCopy() || sp.Val.Spared != 0 {
+		if sp.Val.Mine().Binding() || sp.Val.HasCopy() || sp.Val.Reprieved != 0 {
 			b = t.appendRange(b, sp)
 		}
 	}
@@ -177,8 +177,8 @@ func codeRange(c *codec.Coder, sp *Span) {
 		}
 	}
 	flaws := &r.Flaws[r.Me]
-	if r.Spared != 0 || *flaws != 0 || r.Evidence.Stated() || c.Reading() && c.Version != 1 && c.More() {
-		codec.Uint(c, &r.Spared)
+	if r.Reprieved != 0 || *flaws != 0 || r.Evidence.Stated() || c.Reading() && c.Version != 1 && c.More() {
+		codec.Uint(c, &r.Reprieved)
 	}
 	if *flaws != 0 || r.Evidence.Stated() || c.Reading() && c.Version != 1 && c.More() {
 		codec.Uint(c, flaws)

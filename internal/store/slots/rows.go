@@ -42,13 +42,21 @@ func (ch *Channel) Top() timeline.Slot {
 }
 
 // FirstUnknown returns the first slot above the low watermark that some track has no outcome for.
-func (ch *Channel) FirstUnknown() timeline.Slot {
+func (ch *Channel) FirstUnknown() timeline.Slot { return ch.FirstUndecided(ch.LowWatermark.Below) }
+
+// FirstUndecided returns the first slot from n on that some track has no outcome for.
+func (ch *Channel) FirstUndecided(n timeline.Slot) timeline.Slot {
 	first := config.Forever
 	for _, t := range ch.Tracks {
-		hole, _ := t.ledger.Hole(ch.LowWatermark.Below, config.Forever)
+		hole, _ := t.ledger.Hole(n, config.Forever)
 		first = min(first, hole)
 	}
 	return first
+}
+
+// LacksOutcome reports whether some track has no outcome for a slot of [from, to).
+func (ch *Channel) LacksOutcome(from, to timeline.Slot) bool {
+	return slices.ContainsFunc(ch.Tracks, func(t *Track) bool { return t.LacksOutcome(from, to) })
 }
 
 // VotedBelow returns the slot from which this store has neither voted nor learned an outcome.

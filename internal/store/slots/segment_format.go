@@ -8,7 +8,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/paxos"
 	"lockstep/internal/protocol/presentation"
-	"lockstep/internal/store/agenda"
 )
 
 // A segment of parts plays under one init segment, and outside encoders may change their format at any part.
@@ -48,7 +47,8 @@ func (t *Track) AwaitsFormat(sp *Span) bool {
 // isVouchedFor reports whether some site has offered or voted for a copy with that init segment.
 func (r *Range) isVouchedFor(init outcome.Digest) bool {
 	return slices.ContainsFunc(r.Records[:], func(record paxos.Record) bool {
-		return record.Offered() && record.Offer.Init == init || record.Voted && !record.Vote.IsGap() && record.Vote.Init == init
+		votedFor := record.Voted && !record.Vote.IsGap() && record.Vote.Init == init
+		return votedFor || record.Offered() && record.Offer.Init == init
 	})
 }
 
@@ -75,9 +75,7 @@ func (t *Track) WakeLaterParts(n timeline.Slot) {
 	later := t.open.Within(n+1, ch.Cfg.SegmentStart(n)+ch.Cfg.Slots(1))
 	for i := range later {
 		if r := &later[i].Val; r.FormatDue {
-			r.DueAt = 0
-			ch.Due.Wake(agenda.Live, ch.Clock.Running())
-			ch.Due.Wake(agenda.Old, ch.Clock.Running())
+			ch.makeDue(r)
 		}
 	}
 }

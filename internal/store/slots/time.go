@@ -71,9 +71,12 @@ func (ch *Channel) WindowFrom() timeline.Slot {
 	return max(ch.LiveFrom(), ch.Cfg.SegmentStart(left)-ch.Window(), ch.ResumedFrom())
 }
 
-// HoldsUpPeriod reports whether the first DASH Period after a pause waits for a range that lies just
+// IsAged reports whether no live manifest waits for a range, so that media wins over time.
+func (t *Track) IsAged(sp *Span) bool { return sp.To <= t.Channel.WindowFrom() && !t.blocksPeriod(sp) }
+
+// blocksPeriod reports whether the first DASH Period after a pause waits for a range that lies just
 // before the window: media with no mark of a pause leads from it into the window. So it is live after all.
-func (t *Track) HoldsUpPeriod(sp *Span) bool {
+func (t *Track) blocksPeriod(sp *Span) bool {
 	if sp.From < t.Channel.LiveFrom() {
 		return false
 	}

@@ -91,7 +91,7 @@ func (t *Track) Reach(counts func(*Range) bool) timeline.Slot {
 	return t.top
 }
 
-// Reach is track.reach for all the tracks, and at least the low watermark.
+// Reach is Track.Reach for all the tracks, and at least the low watermark.
 func (ch *Channel) Reach(counts func(*Range) bool) timeline.Slot {
 	reach := ch.LowWatermark.Below
 	for _, t := range ch.Tracks {

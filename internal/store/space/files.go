@@ -133,7 +133,9 @@ func (fs *Files[Slot]) ToEmpty(room Room, outstayed time.Duration) (best uint32,
 		if f == nil || f.bytes == 0 || number <= fs.KeptThrough {
 			continue
 		}
-		worthwhile := pressed && (f.sparse(size) || room.Refusing && f.loose(size)) || f.nearlyEmpty(size) && (f.firstAt < outstayed || f.bytes <= f.moved)
+		freesRoom := f.sparse(size) || room.Refusing && f.loose(size)
+		lingers := f.nearlyEmpty(size) && (f.firstAt < outstayed || f.bytes <= f.moved)
+		worthwhile := pressed && freesRoom || lingers
 		if thousandths := 1000 * f.bytes / max(size, 1); worthwhile && (thousandths < least || thousandths == least && number < best) {
 			best, found, least = number, true, thousandths
 		}

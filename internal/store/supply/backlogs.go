@@ -68,7 +68,7 @@ func (ch *Channel) missedInPause(b *backlog, n timeline.Slot) bool {
 // mayBeLeftOnDisk reports whether a range waits for a node of this site that is away.
 func (t *Track) mayBeLeftOnDisk(sp *slots.Span) bool {
 	ch := t.ch
-	if sp.To-1 >= ch.WindowFrom() || t.HoldsUpPeriod(sp) {
+	if !t.IsAged(sp) {
 		return ch.Clock.Running() < policy.Comeback && t.awaitsFormerEncoder(sp) && t.isWorthWaitingFor(sp)
 	}
 	return (t.wasOwed(sp) || t.awaitsFormerEncoder(sp) || t.awaitsFormerStore(sp)) && t.isWorthWaitingFor(sp)
@@ -90,10 +90,12 @@ func (t *Track) awaitsFormerEncoder(sp *slots.Span) bool {
 	isUnrecorded := func(e config.Encoder) bool {
 		return ch.Cluster.MayBeUnrecorded(ch.Site, ch.Cfg, &e) && isSilent(e.Name)
 	}
-	if ch.Clock.Running() >= ch.Cluster.WaitForSite || ch.Late(sp.To-1) < ch.Clock.Uptime() {
-		return false
-	}
-	return ch.hasFormer(sp, isSilent) || slices.ContainsFunc(ch.Cluster.Sites[ch.Site].Encoders, isUnrecorded)
+	return ch.awaitsStarters(sp) && (ch.hasFormer(sp, isSilent) || slices.ContainsFunc(ch.Cluster.Sites[ch.Site].Encoders, isUnrecorded))
+}
+
+// awaitsStarters reports whether a range is from before the store's start, and the site's other nodes still have time to start too.
+func (ch *Channel) awaitsStarters(sp *slots.Span) bool {
+	return ch.Clock.Running() < ch.Cluster.WaitForSite && ch.Late(sp.To-1) >= ch.Clock.Uptime()
 }
 
 // awaitsFormerStore reports whether a store that has missed its move may have confirmed a range. It lends that once it is in reach.

@@ -54,19 +54,6 @@ func (t *Track) progressAt(ps *peerStatus) (known progress) {
 	return known
 }
 
-// encodersCase is enough of a case to tell which peers of slot n are on time, and which of those lack a range. r may be nil.
-func (ch *Channel) encodersCase(n timeline.Slot, r *slots.Range) gaprule.Case {
-	c := gaprule.Case{Me: ch.Site, Slot: gaprule.Slot{Number: n}}
-	for i, p := range ch.MembershipAt(n).Peers {
-		site := &c.Sites[i]
-		site.Live, site.Encoder = p.Live(), ch.StatedBy(p).Encoder
-		if r != nil {
-			site.Stage = r.Records[i].Stage
-		}
-	}
-	return c
-}
-
 // LiveIsLate reports whether live has broken promise 5 on a slot that this site has, on its disk or at an encoder
 // that says so. The pair is then not healthy, whatever slows it. Slots from before it met do not count: those are its backlog.
 // Nor is it healthy just after this site's encoder has stalled. The third site's may have too, and be a moment behind.
@@ -77,7 +64,7 @@ func (ch *Channel) LiveIsLate() bool {
 	together, _ := ch.Together()
 	from := max(ch.WindowFrom(), ch.SlotAt(ch.Now()-together)+ch.Cfg.Slots(1)+1)
 	to := ch.SlotAt(ch.Now() - outcome.PauseSlots*ch.Segment)
-	speaks := ch.progressSource.From != "" && !ch.progressSourceSilent(false)
+	speaks := ch.encoderSpeaks()
 	for _, t := range ch.tracks {
 		if t.IsText() || from >= to {
 			continue

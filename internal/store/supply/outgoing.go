@@ -34,10 +34,10 @@ func (t *Track) sentOnlyHere(sp *slots.Span, plannedMove timeline.Slot) bool {
 	return sp.From >= from && (settled || !ch.progressSourceSilent(false))
 }
 
-// holdsUpLive reports whether time wins over the late store: a range is live and overdue, and the next slot that is
+// blocksLive reports whether time wins over the late store: a range is live and overdue, and the next slot that is
 // decided has media. So another site's encoder is at work, and only this range keeps viewers from what it makes.
 // Media that ends a pause may be from a backlog, which late stores take in any order, so it counts only once they have had time for the rest.
-func (t *Track) holdsUpLive(sp *slots.Span) bool {
+func (t *Track) blocksLive(sp *slots.Span) bool {
 	ch, next := t.ch, t.Ledger().Search(sp.To)
 	overdue := ch.Late(sp.To-1) >= ch.Deadline() && ch.Late(sp.From) < outcome.PauseSlots*ch.Segment
 	if !overdue || next == len(t.Ledger()) || t.Ledger()[next].Val.IsGap() {
@@ -51,7 +51,7 @@ func (t *Track) holdsUpLive(sp *slots.Span) bool {
 // store tells the outgoing voter no more, which may take it for cut off.
 func (t *Track) Disowned(sp *slots.Span) bool {
 	ch := t.ch
-	return ch.progressSource.From != "" && ch.spokeOf(sp) && !ch.progressSource.owes(t.Index, sp.From, sp.To) && !t.comesFromFormer(sp)
+	return ch.EncoderReports() && ch.spokeOf(sp) && !ch.progressSource.owes(t.Index, sp.From, sp.To) && !t.comesFromFormer(sp)
 }
 
 // HearLack takes word that a site's new store has no copy, or passes that on to the site's outgoing voter.

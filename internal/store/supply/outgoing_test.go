@@ -14,9 +14,9 @@ func TestMediaAfterAPauseShowsAnotherEncoderAtWorkOnlyAfterAWhile(t *testing.T) 
 		r.RunTo(first + 1)
 		r.Run(r.Deadline())
 		track.Enter(first+1, first+2, outcome.Choice{Value: outcome.Of([]byte("media")), Marks: outcome.Paused.If(paused)}, false)
-		atOnce := track.holdsUpLive(track.RangeOf(first))
+		atOnce := track.blocksLive(track.RangeOf(first))
 		r.Run(policy.RejoinSpread)
-		later := track.holdsUpLive(track.RangeOf(first))
+		later := track.blocksLive(track.RangeOf(first))
 		if atOnce == paused || !later {
 			t.Errorf("after a pause: %t; the slot before is given up at once: %t, and later: %t", paused, atOnce, later)
 		}

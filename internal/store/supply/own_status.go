@@ -61,7 +61,7 @@ func (ch *Channel) encoderState() wire.EncoderState {
 		return wire.EncoderSilent
 	case !ch.progressSource.heard:
 		return wire.EncoderUnknown
-	case ch.progressSource.From == "" && (!ch.Fed() || ch.uploadsQueue()):
+	case !ch.EncoderReports() && (!ch.Fed() || ch.uploadsQueue()):
 		return wire.EncoderBehind
 	case ch.isLagging():
 		return wire.EncoderLagging

@@ -1,10 +1,7 @@
 package supply
 
 import (
-	"slices"
-
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
@@ -14,6 +11,11 @@ import (
 
 func (ch *Channel) progressSourceSilent(old bool) bool {
 	return ch.progressSource.Stalled || ch.Clock.RanSince(ch.progressSource.heardAt) >= policy.Patience(ch.Segment, old)
+}
+
+// encoderSpeaks reports whether the encoder makes its own progress reports, and has lately made one.
+func (ch *Channel) encoderSpeaks() bool {
+	return ch.EncoderReports() && !ch.progressSourceSilent(false)
 }
 
 // progressSourceGone reports whether the progress source has been silent for all the time that it has by default.
@@ -92,17 +94,16 @@ func (t *Track) isWorthWaitingFor(sp *slots.Span) bool {
 	if t.IsText() && t.ch.Lead().Decided(sp.To-1) != nil {
 		return false
 	}
-	others := sp.Val.Others()
-	return !slices.ContainsFunc(others[:], func(site outcome.Site) bool { return sp.Val.Records[site].Offered() })
+	return sp.Val.Offering().Without(sp.Val.Me) == 0
 }
 
 // mayBeSpooled reports whether a range is from before the store's start, and may be on the disk of an encoder that has yet to
 // start too. That one is waited for as an absent site is: for wait_for_site, and only if live does not need the range.
 func (t *Track) mayBeSpooled(sp *slots.Span) bool {
-	ch, last := t.ch, sp.To-1
-	if ch.progressSource.heard || ch.Clock.Running() >= ch.Cluster.WaitForSite || ch.Late(last) < ch.Clock.Uptime() {
+	ch := t.ch
+	if ch.progressSource.heard || !ch.awaitsStarters(sp) {
 		return false
 	}
 	encoder := ch.reportingEncoder()
-	return encoder != "" && !ch.shared.hasSpoken(encoder) && last < ch.WindowFrom() && !t.HoldsUpPeriod(sp)
+	return encoder != "" && !ch.shared.hasSpoken(encoder) && t.IsAged(sp)
 }

@@ -49,14 +49,15 @@ func (ch *Channel) NoteInput() {
 // A store that is behind may be reading an old message, unless the round trip shows otherwise.
 func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) {
 	b := &ch.peerClockOffsets
-	if ch.HasInput() || !p.Live() || ch.Clock.Overworked() || ch.Clock.Overloaded() && p.RoundTrip > ch.Segment/4 {
+	mayBeOld := ch.Clock.Overworked() || ch.Clock.Overloaded() && p.RoundTrip > ch.Segment/4
+	if ch.HasInput() || !p.Live() || mayBeOld {
 		return
 	}
 	mono := ch.Clock.Now.Mono
 	if !b.followed {
 		b.own = ch.Now() - mono
 	}
-	said, third := &b.peers[p.Site], b.peers[0+1+2-ch.Site-p.Site]
+	said, third := &b.peers[p.Site], b.peers[ch.Site.Third(p.Site)]
 	if mono >= said.until || (sourceNow-mono-said.shift).Abs() > ch.Segment/4 {
 		said.steadyAt = mono
 	}
@@ -91,7 +92,7 @@ func (ch *Channel) takePeerClockOffset(p *health.Peer, sourceNow time.Duration) 
 
 // isToldTheTime reports whether the site's own encoder states the source's time, though it may have no input.
 func (ch *Channel) isToldTheTime() bool {
-	return ch.EncoderReports() && ch.progressSource.Now != 0 && !ch.progressSourceSilent(false)
+	return ch.encoderSpeaks() && ch.progressSource.Now != 0
 }
 
 // mayComeBack reports whether a peer that has jumped ahead may yet make, in time, the slots that it skipped.

@@ -23,9 +23,8 @@ type statuses struct {
 type peerStatus struct {
 	p *health.Peer
 
-	stated  wire.Status // its last
-	boot    uint64      // the run of the peer that stated it
-	heardAt time.Duration
+	stated wire.Status // its last
+	boot   uint64      // the run of the peer that stated it
 	// The source's time there and here when that run was last heard. A steady track has got so far, and no further.
 	there, here time.Duration
 	// earlier is each track's progress by its earlier runs. After a restart it knows nothing until the next upload, which may be the one awaited.
@@ -49,7 +48,7 @@ func (ch *Channel) statusOf(p *health.Peer) *peerStatus {
 // exchangeWith is statusOf, but begins an exchange if there is none.
 func (ch *Channel) exchangeWith(p *health.Peer) *peerStatus {
 	if ch.statusOf(p) == nil {
-		ch.statuses.peers = append(ch.statuses.peers, peerStatus{p: p, heardAt: health.Never, toldAt: health.Never, askedAt: health.Never})
+		ch.statuses.peers = append(ch.statuses.peers, peerStatus{p: p, toldAt: health.Never, askedAt: health.Never})
 	}
 	return ch.statusOf(p)
 }
@@ -64,10 +63,9 @@ func (ps *peerStatus) mayLack(serial uint64) bool {
 	return ps.acknowledged != serial || ps.toldBoot != ps.p.Stamp.Boot
 }
 
-// StatedBy returns p's status, or a zero one if that is unknown. One with no serial lapses unless it is repeated.
+// StatedBy returns p's status, or a zero one if that is unknown.
 func (ch *Channel) StatedBy(p *health.Peer) *wire.Status {
-	ps := ch.statusOf(p)
-	if ps.current() || ps != nil && ps.stated.Serial == 0 && ch.Clock.Since(ps.heardAt) < 3*policy.StatusRepeat {
+	if ps := ch.statusOf(p); ps.current() {
 		return &ps.stated
 	}
 	return &unknownStatus
@@ -89,7 +87,7 @@ func (ch *Channel) InTime(p *health.Peer) bool {
 	if !p.Live() || !ps.current() {
 		return false
 	}
-	delivers := ps.stated.KeepsUp || ps.stated.HasInput // earlier releases state only the second
+	delivers := ps.stated.KeepsUp || ps.stated.HasInput
 	return delivers && ch.Now()-ps.sourceNow(ch.Clock) < max(ch.Deadline(), policy.LastDeadline(ch.Segment))
 }
 
@@ -186,7 +184,7 @@ func (ch *Channel) HearStatusHeard(p *health.Peer, m *wire.StatusHeard) {
 	}
 }
 
-// HearStatus takes a peer's status, and reports whether it is a whole one that is not out of date.
+// HearStatus takes a peer's status, and reports whether it is not out of date.
 func (ch *Channel) HearStatus(p *health.Peer, m *wire.Status) bool {
 	ps := ch.exchangeWith(p)
 	if ps.current() && m.Serial < ps.stated.Serial {
@@ -203,10 +201,7 @@ func (ch *Channel) HearStatus(p *health.Peer, m *wire.Status) bool {
 	if before.Ejects != m.Ejects || before.Unreached != m.Unreached || before.Encoder != m.Encoder || !slices.EqualFunc(before.Tracks, m.Tracks, saysTheSame) {
 		ch.Reconsider()
 	}
-	ps.stated, ps.boot, ps.heardAt = *m, p.Stamp.Boot, ch.Clock.Now.Mono
-	if m.Serial == 0 {
-		return false
-	}
+	ps.stated, ps.boot = *m, p.Stamp.Boot
 	ps.there, ps.here = ps.sourceNow(ch.Clock), ch.Now()
 	ch.Tell(p, &wire.StatusHeard{Serial: m.Serial})
 	for _, incomplete := range m.Incomplete {

@@ -13,10 +13,12 @@
 package supply
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/store/gaprule"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
@@ -56,7 +58,6 @@ type Track struct {
 	begun       timeline.Slot // the last slot whose upload began on time
 	begunLate   timeline.Slot // the same, within two segments; it differs only with parts
 	delivered   timeline.Slot
-	deliveredAt time.Duration // running time; when delivered last rose
 	incompletes incompletes
 }
 
@@ -101,14 +102,18 @@ func (t *Track) Supply(sp *slots.Span) policy.Supply {
 	late, gone := ch.Late(last), t.encoderGone(sp)
 	fromFormer := t.comesFromFormer(sp)
 	pending := !gone && ch.progressSource.owes(t.Index, sp.From, sp.To) || fromFormer
-	isFilled := fromFormer || pending && ch.Cfg.Feed != nil && ch.Cfg.Feed.HasBackup() // the other input makes a short slot again
-	ruledOut := sp.Val.Own() == slots.OwnShort && !isFilled || sp.From == last && t.Distrusted(&sp.Val, last) || t.OutOfStep(sp)
-	if t.textMissing(sp, late, pending) && (gone || ch.spokeAfter(ch.Cfg.Segment.Times(last)+ch.Cfg.Duration()/2)) && !t.MayRecover(sp.From) && !t.mayBeLeftOnDisk(sp) {
+	hasBackup := ch.Cfg.Feed != nil && ch.Cfg.Feed.HasBackup() // the other input makes a short slot again
+	isFilled := fromFormer || pending && hasBackup
+	staysShort := sp.Val.Own() == slots.OwnShort && !isFilled
+	isDistrusted := sp.From == last && t.Distrusted(&sp.Val, last)
+	ruledOut := staysShort || isDistrusted || t.OutOfStep(sp)
+	lacksText := t.textMissing(sp, late, pending) && (gone || ch.spokeAfter(ch.Cfg.Segment.Times(last)+ch.Cfg.Duration()/2))
+	if lacksText && !t.MayRecover(sp.From) && !t.mayBeLeftOnDisk(sp) {
 		return policy.Missing
 	}
 	pending = pending || t.IsText() && !gone && ch.owesPictures(sp.From, sp.To) // subtitles may come with those, however late
 	switch elsewhere := t.sentElsewhere(sp); {
-	case t.MayRecover(sp.From), elsewhere && !t.holdsUpLive(sp):
+	case t.MayRecover(sp.From), elsewhere && !t.blocksLive(sp):
 		return policy.Withheld
 	case elsewhere:
 		return policy.Missing
@@ -136,7 +141,12 @@ func (t *Track) passedOver(sp *slots.Span) bool {
 	if !ch.progressSourceSilent(false) || ch.Clock.JustBack() || ch.Late(sp.From) >= outcome.PauseSlots*ch.Segment || ch.AllOverloaded(sp.From) {
 		return false
 	}
-	c := ch.encodersCase(sp.From, &sp.Val)
-	lacking, _ := c.OnTimeSites()
-	return lacking != 0
+	return slices.ContainsFunc(ch.MembershipAt(sp.From).Peers[:], func(p *health.Peer) bool {
+		if !p.Live() {
+			return false
+		}
+		var site gaprule.Site
+		site.Live, site.Encoder, site.Stage = true, ch.StatedBy(p).Encoder, sp.Val.Records[p.Site].Stage
+		return site.LacksOnTime()
+	})
 }

@@ -35,7 +35,7 @@ func (ch *Channel) picturesDecidedAt(from, to timeline.Slot) time.Duration {
 		if t.IsText() {
 			continue
 		}
-		if start, end := t.Ledger().Hole(from, to); start < end {
+		if t.LacksOutcome(from, to) {
 			return agenda.NotDue
 		}
 		at = max(at, t.Decided(to-1).Val.LearnedAt())
@@ -70,9 +70,9 @@ func (t *Track) textMissing(sp *slots.Span, late time.Duration, pending bool) bo
 	return !excused
 }
 
-// witnessed reports whether this store ran through [from, to), and its encoder brought the lead track. Subtitles
+// sawPictures reports whether this store ran through [from, to), and its encoder brought the lead track. Subtitles
 // that did not come then were late or absent. Otherwise they may have been lost with an outage, and another site may have them.
-func (ch *Channel) witnessed(from, to timeline.Slot) bool {
+func (ch *Channel) sawPictures(from, to timeline.Slot) bool {
 	if !ch.RanThrough(from) {
 		return false
 	}
@@ -88,7 +88,7 @@ func (t *Track) HurryText(sp *slots.Span, scene *policy.Scene) {
 		return
 	}
 	scene.Subtitles, scene.PicturesDecided = true, t.outwaited(sp.From, sp.To)
-	scene.SawPictures = scene.Aged && t.ch.witnessed(sp.From, sp.To)
+	scene.SawPictures = scene.Aged && t.ch.sawPictures(sp.From, sp.To)
 	if scene.Late >= 0 && scene.Late < outcome.PauseSlots*scene.Segment && !scene.PicturesDecided {
 		scene.Due = min(scene.Due, scene.Now+policy.Tick) // nothing else says when the pictures are decided
 	}

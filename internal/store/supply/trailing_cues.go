@@ -67,7 +67,7 @@ func (t *Track) MayBringCues(n timeline.Slot) bool {
 		return false
 	}
 	pendingHere := t.Uploading(n, n+1) || ch.progressSource.owes(t.Index, n, n+1) && !ch.progressSourceGone(n < ch.LiveFrom())
-	if own == slots.OwnAbsent && ch.progressSource.From == "" && pendingHere {
+	if own == slots.OwnAbsent && !ch.EncoderReports() && pendingHere {
 		return true
 	}
 	c := gaprule.Case{Me: ch.Site, Slot: gaprule.Slot{Number: n}}

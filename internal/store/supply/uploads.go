@@ -26,7 +26,7 @@ func (t *Track) Uploading(from, to timeline.Slot) bool {
 // OnItsWay reports whether slot n, which has ended, is being uploaded, or an encoder that is speaking has it ready.
 func (t *Track) OnItsWay(n timeline.Slot) bool {
 	ch := t.ch
-	speaks := ch.EncoderReports() && !ch.progressSourceSilent(false) && !ch.Refusing()
+	speaks := ch.encoderSpeaks() && !ch.Refusing()
 	return t.Uploading(n, n+1) || speaks && ch.spokeAfter(ch.Cfg.Segment.Times(n+1)) && ch.progressSource.owes(t.Index, n, n+1)
 }
 
@@ -71,7 +71,7 @@ func (t *Track) EndUpload(n timeline.Slot) { *t.upload(n) = upload{} }
 func (t *Track) NoteDelivered(n timeline.Slot) {
 	t.EndUpload(n)
 	if n >= t.delivered {
-		t.delivered, t.deliveredAt = n+1, t.ch.Clock.Running()
+		t.delivered = n + 1
 	}
 }
 
@@ -123,7 +123,8 @@ func (ch *Channel) hasReached(due timeline.Slot, begun func(*Track) timeline.Slo
 	missed := func(t *Track) bool { return begun(t) < due && ch.Cfg.Carries(int(t.Index), due) }
 	// An ejection is not for one slot, and the slot that has just ended may still be undecided.
 	trusted := ch.Cfg.Trusts(ch.Site, n) || ch.Cfg.Trusts(ch.Site, n-1)
-	return trusted && !ch.IsTiebreaker(ch.Site) && !ch.progressSourceSilent(false) && (due < ch.Cfg.First || !slices.ContainsFunc(ch.tracks, missed))
+	isAtWork := trusted && !ch.IsTiebreaker(ch.Site) && !ch.progressSourceSilent(false)
+	return isAtWork && (due < ch.Cfg.First || !slices.ContainsFunc(ch.tracks, missed))
 }
 
 // NoteQueued says that the uploads of slot n, and of the one before it, began late.

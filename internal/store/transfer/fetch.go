@@ -33,32 +33,36 @@ func (t *Track) Fetch(r *slots.Span, wanted policy.Fetch, scene *policy.Scene) {
 
 func (t *Track) startFetch(n timeline.Slot, v outcome.Value, from *health.Peer, class policy.FetchClass, failures int) {
 	s := t.ch.scheduler
-	s.begin(class, from, v)
 	t.formats.WantInit(n, v)
 	if lender := from != t.ch.MembershipAt(n).Peers[from.Site]; lender && t.Init(v.Init) == nil {
 		t.ch.Tell(from, &wire.WantInit{Track: t.Index, Digest: v.Init}) // no voter may ever have seen it
 	}
-	ref := t.Ref(n)
-	s.host.Fetch(Fetch{
-		Ref: ref, Value: v, From: from.Name, Background: class > policy.CatchUpFetch,
-		Bulk:  class > policy.CatchUpFetch || class == policy.CatchUpFetch && (v.Size < SmallSegment || len(s.waiting[class][from.Site]) > 0),
-		Spare: class == policy.RepairFetch && t.spare(n), Closes: t.ch.Room.Urgent && class != policy.RepairFetch && t.ch.retention.Closes(n),
-		Lent: t.IsLent(n, v), HeldUp: t.ch.Room.Spare < 0 && t.ch.retention.IsHeldUp(n),
-		site: from.Site, class: class, began: t.ch.Clock.Running(), failures: failures,
+	s.begin(class, from, Fetch{
+		Ref: t.Ref(n), Value: v, failures: failures,
+		Optional: class == policy.RepairFetch && t.isOptional(n),
+		Closes:   t.ch.Room.Urgent && class != policy.RepairFetch && t.ch.retention.Closes(n),
+		Lent:     t.IsLent(n, v),
+		Blocked:  t.ch.Room.Spare < 0 && t.ch.retention.IsBlocked(n),
 	})
 }
 
-func (s *Scheduler) begin(class policy.FetchClass, from *health.Peer, v outcome.Value) {
-	s.flows[class][from.Site].begin(int64(v.Size))
-	s.share(class, from.Site, int64(v.Size))
+// begin starts every fetch, whether it is for a vote, a repair or a late copy, and charges it to its class's share of the link.
+func (s *Scheduler) begin(class policy.FetchClass, from *health.Peer, f Fetch) {
+	isInCrowd := class == policy.CatchUpFetch && (f.Value.Size < SmallSegment || len(s.waiting[class][from.Site]) > 0)
+	f.From, f.site, f.class, f.began = from.Name, from.Site, class, s.book.Clock.Running()
+	f.Background = class > policy.CatchUpFetch
+	f.Bulk = f.Background || isInCrowd
+	s.flows[class][from.Site].begin(int64(f.Value.Size))
+	s.share(class, from.Site, int64(f.Value.Size))
 	s.begun++
+	s.host.Fetch(f)
 }
 
 // Purpose returns how much of the disk's last room the fetch may use.
 func (f *Fetch) Purpose() medialog.Purpose {
 	switch {
-	case f.HeldUp:
-		return medialog.HeldUp
+	case f.Blocked:
+		return medialog.Blocked
 	case f.Closes && f.Lent:
 		return medialog.Lent
 	case f.Closes:

@@ -15,9 +15,6 @@ func (s *Scheduler) HasRoomForLate(from *health.Peer) bool {
 
 // FetchLate gets the late copy that a peer offers.
 func (s *Scheduler) FetchLate(cfg *config.Channel, from *health.Peer, topic wire.Topic, offer *wire.LateOffer) {
-	s.begin(policy.RepairFetch, from, offer.Value)
-	s.host.Fetch(Fetch{
-		Ref: slots.Ref{Channel: cfg, Track: int(offer.Track), Slot: offer.Slot}, Value: offer.Value, From: from.Name, Background: true, Bulk: true,
-		Late: offer, LateTopic: topic, site: from.Site, class: policy.RepairFetch, began: s.book.Clock.Running(),
-	})
+	ref := slots.Ref{Channel: cfg, Track: int(offer.Track), Slot: offer.Slot}
+	s.begin(policy.RepairFetch, from, Fetch{Ref: ref, Value: offer.Value, Late: offer, LateTopic: topic})
 }

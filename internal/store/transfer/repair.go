@@ -99,7 +99,7 @@ func (ch *Channel) failedPeers(membership *slots.Membership) (failed outcome.Sit
 // outlivedPeers returns the sites whose peers in a membership are presumed down beside a store that has the channel now.
 // Both may have been replaced and stopped, and neither can then show that this store is not the one that is cut off.
 func (ch *Channel) outlivedPeers(membership *slots.Membership) (down outcome.SiteSet) {
-	a, b := (ch.Site+1)%outcome.Sites, (ch.Site+2)%outcome.Sites
+	a, b := ch.Site.Others()
 	if membership.Peers[a].Live() || membership.Peers[b].Live() {
 		return 0
 	}
@@ -116,8 +116,8 @@ func (ch *Channel) outlivedPeers(membership *slots.Membership) (down outcome.Sit
 }
 
 func (ch *Channel) makeUpFor(from, to timeline.Slot) {
-	if s := ch.scheduler; len(s.spares) > 0 {
-		s.repairs, s.spares = append(s.spares, s.repairs...), nil // some are safe no longer
+	if s := ch.scheduler; len(s.optionalRepairs) > 0 {
+		s.repairs, s.optionalRepairs = append(s.optionalRepairs, s.repairs...), nil // some are safe no longer
 	}
 	for _, t := range ch.tracks {
 		for _, e := range t.Ledger().Within(from, to) {
@@ -151,36 +151,47 @@ func (s *Scheduler) StartRepairs() {
 	if s.book.Self.CannotWrite {
 		return // no record would name the copies
 	}
-	for s.takeBack() || len(s.repairs) > 0 || s.sparesMayStart() {
+	for s.takeBack() || len(s.repairs) > 0 || s.optionalMayStart() {
 		queue := &s.repairs
 		if len(s.repairs) == 0 {
-			queue = &s.spares
+			queue = &s.optionalRepairs
 		}
-		next := (*queue)[len(*queue)-1]
-		t, e := next.t, next.t.Decided(next.slot)
-		optional := queue == &s.spares || t.ch.retention.InOneArchive(next.slot) // a full disk would give it up again
-		if e == nil || !t.wants(next.slot, &e.Val) {
-			t.ch.unrepaired--
-		} else if optional && !s.disk.Roomy() {
-			t.ch.unrepaired--
-			s.disk.WantRefill()
-		} else if optional && s.roomIsSpokenFor() {
-			return
-		} else if queue == &s.repairs && t.spare(next.slot) {
-			s.spares = append(s.spares, next)
-		} else if queue == &s.repairs && next.askedAt == 0 && t.askWhoHolds(next.slot, &e.Val) {
-			s.asked = append(s.asked, repair{t: t, slot: next.slot, askedAt: s.book.Clock.Now.Mono})
-		} else if from := next.supplier(&e.Val); from == nil {
-			s.retries = append(s.retries, next)
-		} else if s.HasRoom(policy.RepairFetch, from) {
-			t.startFetch(next.slot, e.Val.Value, from, policy.RepairFetch, next.failures)
-		} else if aside := &s.aside[from.Site]; queue == &s.repairs && len(*aside) < policy.SetAside {
-			*aside = append(*aside, stalledRepair{next, from})
-		} else {
+		if !s.dispatch((*queue)[len(*queue)-1], queue == &s.optionalRepairs) {
 			return
 		}
 		*queue = (*queue)[:len(*queue)-1]
 	}
+}
+
+// dispatch starts a repair, drops it, or puts it in the list of what it waits for. It returns false if the repair must keep its place.
+func (s *Scheduler) dispatch(next repair, isOptional bool) bool {
+	t, e := next.t, next.t.Decided(next.slot)
+	needsRoom := isOptional || t.ch.retention.InOneArchive(next.slot) // a full disk would give it up again
+	switch {
+	case e == nil || !t.wants(next.slot, &e.Val):
+		t.ch.unrepaired--
+	case needsRoom && !s.disk.Roomy():
+		t.ch.unrepaired--
+		s.disk.WantRefill()
+	case needsRoom && s.roomIsSpokenFor():
+		return false
+	case !isOptional && t.isOptional(next.slot):
+		s.optionalRepairs = append(s.optionalRepairs, next)
+	case !isOptional && next.askedAt == 0 && t.askWhoHolds(next.slot, &e.Val):
+		s.asked = append(s.asked, repair{t: t, slot: next.slot, askedAt: s.book.Clock.Now.Mono})
+	default:
+		switch from := next.supplier(&e.Val); {
+		case from == nil:
+			s.retries = append(s.retries, next)
+		case s.HasRoom(policy.RepairFetch, from):
+			t.startFetch(next.slot, e.Val.Value, from, policy.RepairFetch, next.failures)
+		case !isOptional && len(s.aside[from.Site]) < policy.SetAside:
+			s.aside[from.Site] = append(s.aside[from.Site], stalledRepair{next, from})
+		default:
+			return false
+		}
+	}
+	return true
 }
 
 // roomIsSpokenFor reports whether the repairs under way may use up the room that makes the disk roomy.
@@ -192,12 +203,12 @@ func (s *Scheduler) roomIsSpokenFor() bool {
 	return !s.book.Room.Ample(coming)
 }
 
-func (s *Scheduler) sparesMayStart() bool {
+func (s *Scheduler) optionalMayStart() bool {
 	waiting := len(s.asked)
 	for _, aside := range s.aside {
 		waiting += len(aside)
 	}
-	return len(s.spares) > 0 && waiting == 0
+	return len(s.optionalRepairs) > 0 && waiting == 0
 }
 
 // takeBack returns one repair that was set aside to the head of the queue, if its link has room again.
@@ -212,8 +223,8 @@ func (s *Scheduler) takeBack() bool {
 	return false
 }
 
-// spare reports whether a decided segment is in two places already, so that its repair can wait.
-func (t *Track) spare(n timeline.Slot) bool {
+// isOptional reports whether a decided segment is in two places already, so that its repair can wait.
+func (t *Track) isOptional(n timeline.Slot) bool {
 	return n < t.ch.retention.ArchivedBelow() || t.SafeElsewhere(n, &t.Decided(n).Val)
 }
 
@@ -239,7 +250,7 @@ func (r repair) supplier(e *slots.Entry) *health.Peer {
 	if !ch.Active() {
 		return nil
 	}
-	a, b := (ch.Site+1)%outcome.Sites, (ch.Site+2)%outcome.Sites
+	a, b := ch.Site.Others()
 	if !e.Sites().Has(a) {
 		a, b = b, a
 	}

@@ -38,12 +38,12 @@ func (t *Track) Subscribe(n timeline.Slot) {
 	hedges = hedges && !t.ch.Cluster.Standby && t.ch.Late(n)+t.ch.Trails > -policy.StreamLead // an earlier death leaves time enough
 	switch {
 	case ok && hedges && !offered.Has(survivor):
-		t.Stream(n, outcome.SiteSet(0).With(survivor)&^empty, true)
+		t.Stream(n, outcome.Only(survivor)&^empty, true)
 	case !ok, offered.Has(route.Sender): // a fetch takes over from here
 	case route.Receiver == t.ch.Site && t.yieldsToLastSlot(n, route.Sender):
 		t.Stream(n, 0, false)
 	case route.Receiver == t.ch.Site:
-		t.Stream(n, outcome.SiteSet(0).With(route.Sender), false)
+		t.Stream(n, outcome.Only(route.Sender), false)
 	case route.Sender != t.ch.Site && t.ch.Cluster.Standby:
 		t.Stream(n, sites.Standby(route, t.ch.Site)&^empty, true)
 	default:

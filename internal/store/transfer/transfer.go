@@ -41,10 +41,10 @@ type Fetch struct {
 	Value      outcome.Value
 	From       string // the store to ask
 	Background bool   // no live slot waits for it
-	Spare      bool   // the segment is in two places without it
+	Optional   bool   // the segment is in two places without it
 	Bulk       bool   // it is one of many, which must not hold up the live edge
 	Closes     bool   // the disk is nearly full, and nothing more can be archived without it
-	HeldUp     bool   // the disk is under pressure, and the slot cannot be archived before an overdue span is decided
+	Blocked    bool   // the disk is under pressure, and the slot cannot be archived before an overdue span is decided
 	Lent       bool   // the site that made it cannot offer it
 	// Late, unless it is nil, is the offer of a late copy. The Ref's channel may then have only its name.
 	Late      *wire.LateOffer
@@ -88,12 +88,12 @@ type Scheduler struct {
 	rateDueAt   time.Duration // when to work that and inBurst out again, which walks every track
 
 	// Decided slots, each in one list. The first two are taken from the end.
-	repairs   []repair
-	spares    []repair                       // safe without this store, so they wait until no other repair does
-	asked     []repair                       // waiting for peers to say whether they hold them
-	aside     [outcome.Sites][]stalledRepair // waiting for room to fetch from that site
-	retries   []repair
-	retriedAt time.Duration
+	repairs         []repair
+	optionalRepairs []repair                       // safe without this store, so they wait until no other repair does
+	asked           []repair                       // waiting for peers to say whether they hold them
+	aside           [outcome.Sites][]stalledRepair // waiting for room to fetch from that site
+	retries         []repair
+	retriedAt       time.Duration
 }
 
 // NewScheduler returns one with nothing to do.

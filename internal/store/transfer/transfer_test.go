@@ -62,7 +62,7 @@ func TestASegmentIsRepairedOnlyOnceAHolderIsPresumedDown(t *testing.T) {
 			t.Fatalf("it fetches %+v, and not %d", h.fetches, want)
 		}
 	}
-	if f := h.fetches[0]; f.From != "c" || !f.Background || f.Spare {
+	if f := h.fetches[0]; f.From != "c" || !f.Background || f.Optional {
 		t.Errorf("the fetch is %+v", f)
 	}
 }

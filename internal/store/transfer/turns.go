@@ -78,7 +78,7 @@ func (s *Scheduler) callQueue(l policy.FetchClass, queue *turns, step func(*slot
 		if queue.Pop(); r == nil {
 			continue
 		}
-		r.Val.Queued[l] &^= outcome.SiteSet(0).With(next.from.Site)
+		r.Val.Queued[l] = r.Val.Queued[l].Without(next.from.Site)
 		if next.t.ch.Active() {
 			s.called = queue
 			step(next.t.Track, r)

@@ -59,22 +59,17 @@ func (c *conn) take(spare [][]byte) [][]byte {
 	return batch
 }
 
-// write sends the queue and the heartbeats. A write that blocks needs no deadline of its own: the
-// peer then hears nothing, hangs up, and so falls silent for read.
+// write sends the queue, and a heartbeat only when there has been nothing else to send. A write that blocks needs
+// no deadline of its own: the peer then hears nothing, hangs up, and so falls silent for read.
 func (c *conn) write(verify func(tls.ConnectionState) error) error {
-	heartbeat, reverify := time.NewTicker(heartbeatEvery), time.NewTicker(reverifyEvery)
+	heartbeat, verifiedAt := time.NewTimer(heartbeatAfter), time.Now()
 	defer heartbeat.Stop()
-	defer reverify.Stop()
 	out := bufio.NewWriterSize(c.socket, 16<<10)
 	var batch [][]byte
 	for {
 		select {
 		case <-c.ctx.Done():
 			return nil
-		case <-reverify.C:
-			if err := verify(c.socket.ConnectionState()); err != nil {
-				return err
-			}
 		case <-heartbeat.C:
 			writeFrame(out, nil)
 		case <-c.wake:
@@ -85,6 +80,13 @@ func (c *conn) write(verify func(tls.ConnectionState) error) error {
 		}
 		if err := out.Flush(); err != nil {
 			return err
+		}
+		heartbeat.Reset(heartbeatAfter)
+		if time.Since(verifiedAt) >= reverifyEvery {
+			verifiedAt = time.Now()
+			if err := verify(c.socket.ConnectionState()); err != nil {
+				return err
+			}
 		}
 	}
 }

@@ -35,11 +35,11 @@ const (
 	maxQueuedBytes     = 2 * MaxEnvelope
 	maxQueuedEnvelopes = 8192
 
-	heartbeatEvery = 200 * time.Millisecond
+	heartbeatAfter = 400 * time.Millisecond // longer than nodes leave between their own envelopes
 	silenceLimit   = 2 * time.Second
 	redialEvery    = 150 * time.Millisecond
 	dialLimit      = 3 * time.Second
-	reverifyEvery  = 2 * time.Second
+	reverifyEvery  = 2*time.Second - heartbeatAfter // it is done after a write
 )
 
 // Mesh is one node's links. It is safe for concurrent use.

@@ -10,6 +10,7 @@ import (
 
 	"lockstep/internal/control/client"
 	"lockstep/internal/encoder/synthetic/source"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/verify/drill/relay"
 	"lockstep/internal/verify/drill/scenario"
 	"lockstep/internal/verify/judge"
@@ -39,17 +40,8 @@ type director struct {
 
 func now() time.Time { return time.Unix(0, watch.Now()) }
 
-// sleep reports whether ctx is still live afterwards.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 func (d *director) await(ctx context.Context, at time.Duration) bool {
-	return sleep(ctx, time.Until(d.start.Add(at)))
+	return timeline.Sleep(ctx, time.Until(d.start.Add(at)))
 }
 
 // run returns once every step that began has been undone. When ctx ends, that is at once.

@@ -74,7 +74,7 @@ func (d *director) timeMending(ctx context.Context, step scenario.Step) {
 		}
 	}
 	isWhole := func(p *patient) bool { return min(p.voters, p.encoders, p.copies) > 0 }
-	for left := slices.Clone(patients); len(left) > 0 && sleep(ctx, lookEvery); left = slices.DeleteFunc(left, isWhole) {
+	for left := slices.Clone(patients); len(left) > 0 && timeline.Sleep(ctx, lookEvery); left = slices.DeleteFunc(left, isWhole) {
 		look := checkup{d, step, began, map[string]map[string]report.ChannelStatus{}}
 		for _, p := range left {
 			look.examine(ctx, p)
@@ -172,7 +172,7 @@ func (c checkup) hasTwoCopies(ctx context.Context, stores []string, p *patient) 
 		for _, slot := range slots {
 			for i, track := range slot.Tracks {
 				if track.Held {
-					holders[segment{slot.Slot, i}] |= outcome.SiteSet(0).With(c.cluster.Store(store).Site)
+					holders[segment{slot.Slot, i}] |= outcome.Only(c.cluster.Store(store).Site)
 				} else if track.State == "media" {
 					holders[segment{slot.Slot, i}] |= 0
 				}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/verify/drill/cost"
 	"lockstep/internal/verify/drill/scenario"
@@ -45,7 +46,7 @@ func (d *director) hitNode(ctx context.Context, step scenario.Step, a *actor) {
 	}
 	undo()
 	if step.Do == scenario.FullDisk {
-		sleep(ctx, fileNotice)
+		timeline.Sleep(ctx, fileNotice)
 	}
 	outage.Resent = outage.Resent || keptInput()
 	excusedUntil := now()

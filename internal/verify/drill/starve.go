@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/media/timeline"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -37,7 +39,7 @@ func (a *actor) starve(cores float64) (undo func()) {
 		defer close(done)
 		var credit time.Duration
 		var resume func()
-		for at, used := time.Now(), processorTime(a.Pid()); sleep(ctx, meterEvery); {
+		for at, used := time.Now(), processorTime(a.Pid()); timeline.Sleep(ctx, meterEvery); {
 			now, total := time.Now(), processorTime(a.Pid())
 			credit += time.Duration(cores*float64(now.Sub(at))) - max(0, total-used) // a restart sets it back
 			credit, at, used = min(credit, time.Duration(cores*float64(savedUp))), now, total
@@ -79,9 +81,9 @@ func (a *actor) interrupt(next func() (runs, stops time.Duration)) (undo func())
 	ctx, stop := context.WithCancel(context.Background())
 	var slicing sync.WaitGroup
 	slicing.Go(func() {
-		for runs, stops := next(); sleep(ctx, runs); runs, stops = next() {
+		for runs, stops := next(); timeline.Sleep(ctx, runs); runs, stops = next() {
 			resume := a.hold(&a.paused)
-			sleep(ctx, stops)
+			timeline.Sleep(ctx, stops)
 			resume()
 		}
 	})

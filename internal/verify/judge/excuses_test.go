@@ -25,6 +25,12 @@ func (s *scene) lateAtC(by time.Duration, until Time) {
 	s.Source.Losses = append(s.Source.Losses, Loss{Site: 2, From: endOf(victim - 1), To: endOf(victim) + until, Late: by})
 }
 
+// heldUpByShardOf has the shard that feeds a channel at c run late.
+func (s *scene) heldUpByShardOf(channel string) {
+	s.lateAtC(3*time.Second, 9000*ms)
+	s.Source.Losses[len(s.Source.Losses)-1].Share, s.Source.Shares = "c/1", map[string][]string{"c/1": {channel}}
+}
+
 // onlyCopyAway has c alone work through an outage, and go away as the others return.
 func (s *scene) onlyCopyAway(outage Time) {
 	s.gap()
@@ -83,6 +89,11 @@ func TestWhereEachExcuseEnds(t *testing.T) {
 			AvoidableGap,
 			func(s *scene) { s.lateAtC(3*time.Second, 9000*ms) },
 			func(s *scene) { s.lateAtC(time.Second, 9000*ms) },
+		},
+		"a shard of the source that is late": {
+			AvoidableGap,
+			func(s *scene) { s.heldUpByShardOf(s.Cluster.Channels[0].Name) },
+			func(s *scene) { s.heldUpByShardOf("another") },
 		},
 		"a store that does not show its copy": {
 			Unsaved,

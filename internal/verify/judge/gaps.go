@@ -164,7 +164,7 @@ func (t *track) outOfReach(site int, slot int64, decided Time) bool {
 	case h.away[site].touches(end, live):
 		return h.voting[site].longest(end, live) < startUp
 	}
-	return h.witnessed(site, end) || h.away[site].longest(end, decided) >= thirdSiteWait
+	return h.observed(site, end) || h.away[site].longest(end, decided) >= thirdSiteWait
 }
 
 // byChannel returns a function that gives the part of the account that concerns one channel.
@@ -176,6 +176,12 @@ func (s *Source) byChannel() func(channel string) *Source {
 	for _, loss := range s.Losses {
 		losses[loss.Channel] = append(losses[loss.Channel], loss)
 	}
+	shares := map[string][]string{} // by channel
+	for name, channels := range s.Shares {
+		for _, channel := range channels {
+			shares[channel] = append(shares[channel], name)
+		}
+	}
 	for _, change := range s.Clock {
 		clocks[change.Channel] = append(clocks[change.Channel], change)
 	}
@@ -186,7 +192,9 @@ func (s *Source) byChannel() func(channel string) *Source {
 		}
 	}
 	return func(channel string) *Source {
-		return &Source{Losses: slices.Concat(losses[""], losses[channel]), Clock: clocks[channel], Overflows: overflows[channel]}
+		isOfOthers := func(loss Loss) bool { return loss.Share != "" && !slices.Contains(shares[channel], loss.Share) }
+		own := slices.DeleteFunc(slices.Concat(losses[""], losses[channel]), isOfOthers)
+		return &Source{Losses: own, Clock: clocks[channel], Overflows: overflows[channel]}
 	}
 }
 

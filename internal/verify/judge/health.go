@@ -158,8 +158,8 @@ func (h *health) madeCopy(site int, start, end Time) bool {
 	return saved-end <= Time(EncodersKeep)+recovery && !h.blind[site].touches(start, saved)
 }
 
-// witnessed reports whether any site but one had a store or an encoder at work as a slot ended.
-func (h *health) witnessed(but int, end Time) bool {
+// observed reports whether any site but one had a store or an encoder at work as a slot ended.
+func (h *health) observed(but int, end Time) bool {
 	for site := range h.down {
 		if site != but && (h.down[site].after(end) == end || h.unfed[site].after(end) == end) {
 			return true

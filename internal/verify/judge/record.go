@@ -199,6 +199,7 @@ type Source struct {
 	Clock  []ClockChange // in order; none for a channel whose clock is the host's
 
 	Overflows []Overflow
+	Shares    map[string][]string // the channels that one shard of the source feeds at one site
 }
 
 // Overflow says that a stand-in encoder's socket dropped some of the channels' frames that were due in [From, To).
@@ -212,6 +213,7 @@ type Overflow struct {
 type Loss struct {
 	Site     int
 	Channel  string // "" for all
+	Share    string // if not "", it is of only the channels of this entry of Source.Shares
 	Track    string // "" for all
 	From, To Time
 	Doubtful bool          // the source cannot say whether they arrived

@@ -81,6 +81,8 @@ type Holdup struct {
 	From time.Time     `json:"from"`
 	To   time.Time     `json:"to"`
 	By   time.Duration `json:"by"`
+	// Share, if a shard ran late, names its entry of Record.Shares. Only those channels were held up.
+	Share string `json:"share,omitempty"`
 }
 
 // Overflow says that an encoder's socket had no room for some datagrams. They held frames of its Channels that were due in [From, To).
@@ -114,6 +116,8 @@ type Record struct {
 	Clocks  []ClockChange `json:"clocks"` // all of them, oldest first
 
 	Overflows []Overflow `json:"overflows,omitempty"`
+	// Shares has the channels that a shard feeds at a site, for each that a Holdup names.
+	Shares map[string][]string `json:"shares,omitempty"`
 
 	// The record is bounded. Ranges that last changed before Forgotten may be missing.
 	Forgotten time.Time `json:"forgotten,omitzero"`

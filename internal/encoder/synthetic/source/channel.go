@@ -22,8 +22,10 @@ type channel struct {
 	offset  time.Duration
 	clock   clock
 	streams []*stream
-	outlets [outcome.Sites]*outlet // nil for a site with no encoder
+	outlets [outcome.Sites]*outlet // nil for a site with no encoder, or whose encoder another shard feeds
 }
+
+func (ch *channel) isFed() bool { return ch.outlets != [outcome.Sites]*outlet{} }
 
 // clock reads a time since the channel's epoch. It read reading at host time at.
 type clock struct {

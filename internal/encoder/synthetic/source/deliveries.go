@@ -97,8 +97,8 @@ func (d *Deliveries) overtaken() (lost []feed.Frame) {
 
 // Missed records what an encoder's Deliveries has found.
 func (s *Source) Missed(site outcome.Site, encoder string, missed Missed, now time.Time) {
-	if missed.Dropped > 0 {
-		s.ledger.noteOverflow(s.outlet(site, encoder), missed.Dropped, missed.DroppedFrom.Sub(s.started), now.Sub(s.started))
+	if o := s.outlet(site, encoder); o != nil && missed.Dropped > 0 {
+		s.ledger.noteOverflow(o, missed.Dropped, missed.DroppedFrom.Sub(s.started), now.Sub(s.started))
 	}
 	if len(missed.Lost) == 0 {
 		return

@@ -90,7 +90,7 @@ func (s *Source) Record(since time.Time) Record {
 			underWay = max(underWay, in.Delay+in.Jitter+grain)
 		}
 	}
-	r := Record{Started: s.started, Through: s.started.Add(max(0, s.now-underWay)), Clocks: slices.Clone(s.ledger.clocks)}
+	r := Record{Started: s.started, Through: s.started.Add(max(0, s.now-underWay)), Clocks: slices.Clone(s.ledger.clocks), Shares: map[string][]string{}}
 	if s.ledger.forgotten > 0 {
 		r.Forgotten = s.started.Add(s.ledger.forgotten)
 	}
@@ -104,7 +104,8 @@ func (s *Source) Record(since time.Time) Record {
 			continue
 		}
 		if e.stream == nil {
-			r.Holdups = append(r.Holdups, Holdup{s.cluster.Sites[e.site].Name, s.started.Add(time.Duration(e.from)), s.started.Add(time.Duration(e.to)), e.by})
+			from, to := s.started.Add(time.Duration(e.from)), s.started.Add(time.Duration(e.to))
+			r.Holdups = append(r.Holdups, Holdup{s.cluster.Sites[e.site].Name, from, to, e.by, s.noteShare(&r, e.site)})
 			continue
 		}
 		cfg := e.stream.channel.cfg

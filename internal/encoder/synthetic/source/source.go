@@ -33,6 +33,7 @@ type Source struct {
 	// SendCue is to cues as Send is to frames. A host that calls Cue sets it first.
 	SendCue func(encoder string, c feed.Cue)
 
+	shard   Shard
 	cluster *config.Cluster
 	send    Send
 	started time.Time
@@ -59,8 +60,8 @@ type outlet struct {
 }
 
 // New returns a Source whose first frames are those due at or after now. The cluster must have a source.
-func New(c *config.Cluster, send Send, now time.Time) *Source {
-	s := &Source{send: send, started: now, transit: transit{buckets: map[time.Duration]*[]packet{}}}
+func New(c *config.Cluster, shard Shard, send Send, now time.Time) *Source {
+	s := &Source{shard: shard, send: send, started: now, transit: transit{buckets: map[time.Duration]*[]packet{}}}
 	s.Reconfigure(c, now)
 	return s
 }
@@ -87,7 +88,9 @@ func (s *Source) Reconfigure(c *config.Cluster, now time.Time) {
 			ch = s.configure(ch, cfg)
 		}
 		ch.cfg = cfg
-		s.channels, s.streams = append(s.channels, ch), append(s.streams, ch.streams...)
+		if s.channels = append(s.channels, ch); ch.isFed() {
+			s.streams = append(s.streams, ch.streams...)
+		}
 	}
 	s.reschedule()
 }
@@ -99,9 +102,9 @@ func isFedAlike(a, b *config.Channel) bool {
 	return sameSlots && sameEncoders && slices.Equal(a.Tracks, b.Tracks)
 }
 
-// configure returns ch brought up to date, or a new channel if ch is nil or only shares the name.
+// configure returns ch brought up to date, or a new channel if ch is nil, has stood still or only shares the name.
 func (s *Source) configure(ch *channel, cfg *config.Channel) *channel {
-	if ch == nil || ch.cfg.Fingerprint() != cfg.Fingerprint() {
+	if ch == nil || !ch.isFed() || ch.cfg.Fingerprint() != cfg.Fingerprint() {
 		ch = newChannel(cfg, s.started)
 	}
 	ch.configure(cfg, s.cluster.Source, s.now)
@@ -112,7 +115,7 @@ func (s *Source) configure(ch *channel, cfg *config.Channel) *channel {
 }
 
 func (s *Source) outlet(site outcome.Site, encoder string) *outlet {
-	if encoder == "" {
+	if !s.shard.feeds(&s.cluster.Sites[site], encoder) {
 		return nil
 	}
 	for _, o := range s.outlets {
@@ -172,8 +175,10 @@ func (s *Source) Advance(now time.Time) {
 // moveTo makes k a stream's next frame, and records any that it passes over.
 func (s *Source) moveTo(st *stream, k int64) {
 	if to := min(k, st.end); to > st.next {
-		for site := range outcome.Site(outcome.Sites) {
-			s.ledger.note(st, site, st.next, to, Skipped, 0, s.now)
+		for _, o := range st.channel.outlets {
+			if o != nil {
+				s.ledger.note(st, o.site, st.next, to, Skipped, 0, s.now)
+			}
 		}
 	}
 	st.next = k

@@ -52,7 +52,7 @@ func clusterOf(channels int, inputs [outcome.Sites]config.Input) *config.Cluster
 func newBench(t *testing.T, inputs [outcome.Sites]config.Input, from time.Duration) *bench {
 	b := &bench{t: t, cluster: clusterOf(2, inputs), now: from}
 	ch := b.cluster.Channels[0]
-	b.Source = source.New(b.cluster, func(site outcome.Site, encoder string, frames []feed.Frame) {
+	b.Source = source.New(b.cluster, source.Shard{}, func(site outcome.Site, encoder string, frames []feed.Frame) {
 		for _, f := range frames {
 			if f.Channel != ch.ID() || f.Stream != 0 {
 				continue
@@ -260,7 +260,7 @@ func TestABadFaultIsRefusedByName(t *testing.T) {
 
 func TestTheRecordIsBounded(t *testing.T) {
 	lossy := config.Input{Loss: 0.5}
-	s := source.New(clusterOf(50, [outcome.Sites]config.Input{lossy, lossy, lossy}), func(outcome.Site, string, []feed.Frame) {}, start)
+	s := source.New(clusterOf(50, [outcome.Sites]config.Input{lossy, lossy, lossy}), source.Shard{}, func(outcome.Site, string, []feed.Frame) {}, start)
 	for now := time.Duration(0); now < 100*time.Second; now += 20 * ms {
 		s.Advance(start.Add(now))
 	}
@@ -286,7 +286,7 @@ func TestEachChangeOfThePlanReachesAChannelThatStays(t *testing.T) {
 		before.Sites[0].Encoders, after.Sites[0].Encoders = encoders("old"), encoders("old")
 		change(after)
 		got := "none"
-		s := source.New(before, func(site outcome.Site, encoder string, _ []feed.Frame) {
+		s := source.New(before, source.Shard{}, func(site outcome.Site, encoder string, _ []feed.Frame) {
 			if site == 0 {
 				got = encoder
 			}
@@ -301,7 +301,7 @@ func TestEachChangeOfThePlanReachesAChannelThatStays(t *testing.T) {
 
 // BenchmarkSecond is one second of 10,000 channels.
 func BenchmarkSecond(b *testing.B) {
-	s := source.New(clusterOf(10_000, local.ReferenceInputs(true)), func(outcome.Site, string, []feed.Frame) {}, start)
+	s := source.New(clusterOf(10_000, local.ReferenceInputs(true)), source.Shard{}, func(outcome.Site, string, []feed.Frame) {}, start)
 	for now := start; b.Loop(); {
 		for range time.Second / step {
 			now = now.Add(step)
@@ -312,7 +312,7 @@ func BenchmarkSecond(b *testing.B) {
 
 func BenchmarkReconfigure(b *testing.B) {
 	c := clusterOf(10_000, local.ReferenceInputs(true))
-	s := source.New(c, func(outcome.Site, string, []feed.Frame) {}, start)
+	s := source.New(c, source.Shard{}, func(outcome.Site, string, []feed.Frame) {}, start)
 	for b.Loop() {
 		s.Reconfigure(c, start)
 	}

@@ -5,6 +5,8 @@ import (
 	"net"
 	"time"
 
+	"lockstep/internal/media/timeline"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -24,7 +26,7 @@ func Listen(ctx context.Context, target string, out, back *Path) (string, error)
 			if caller, err := listener.Accept(); err == nil {
 				go join(ctx, all.next(), caller, target, out, back)
 			} else {
-				sleep(ctx, 10*time.Millisecond) // out of descriptors, for now
+				timeline.Sleep(ctx, 10*time.Millisecond) // out of descriptors, for now
 			}
 		}
 	}()
@@ -43,7 +45,7 @@ func join(ctx context.Context, c *carrier, caller net.Conn, target string, out, 
 	if c.add(near, caller) != nil {
 		return
 	}
-	if !out.awaitOpen(calling.Done()) || !back.awaitOpen(calling.Done()) || !sleep(ctx, out.delay+back.delay) {
+	if !out.awaitOpen(calling.Done()) || !back.awaitOpen(calling.Done()) || !timeline.Sleep(ctx, out.delay+back.delay) {
 		return
 	}
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp", target)
@@ -60,12 +62,4 @@ func takeOver(conn net.Conn) (fd int, err error) {
 		return 0, closed
 	}
 	return fd, err
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
@@ -79,7 +80,7 @@ func (w *Watcher) noteLeftBefore(ctx context.Context) {
 		for _, store := range s.stores() {
 			w.leftBefore.Store(store.Name, nil)
 			w.tasks.Go(func() {
-				for wait := time.Duration(0); pause(ctx, wait); wait = askFullnessEvery {
+				for wait := time.Duration(0); timeline.Sleep(ctx, wait); wait = askFullnessEvery {
 					if _, left, err := store.fullness(ctx); err == nil {
 						w.leftBefore.Store(store.Name, left)
 						return

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/verify/judge"
 )
 
@@ -92,7 +93,7 @@ func (w *Watcher) seatAudience(ctx context.Context) {
 		v.log = ch.hls[v.random.IntN(len(ch.hls))]
 		v.move(v.random.IntN(len(w.pools)))
 		w.tasks.Go(func() {
-			if pause(ctx, after+v.upTo(ch.segment)) {
+			if timeline.Sleep(ctx, after+v.upTo(ch.segment)) {
 				act(v, ctx)
 			}
 			v.client.close()
@@ -146,7 +147,7 @@ func (v *viewer) play(ctx context.Context) {
 			v.move(v.otherOrigin(v.origin))
 		}
 		v.client.shrink()
-		pause(ctx, wait)
+		timeline.Sleep(ctx, wait)
 	}
 }
 
@@ -173,7 +174,7 @@ func (v *viewer) nextPoll(sent judge.Time) time.Duration {
 }
 
 func (v *viewer) pollMPD(ctx context.Context) (time.Duration, bool) {
-	r := v.client.get(ctx, v.ch.mpdPath(), v.ch.holdLimit())
+	r := v.client.get(ctx, v.ch.mpdPath(), v.ch.reloadTimeout())
 	v.ch.heardMPD(r, v.origin)
 	return v.nextPoll(r.sent), r.status == http.StatusOK
 }
@@ -181,7 +182,7 @@ func (v *viewer) pollMPD(ctx context.Context) (time.Duration, bool) {
 func (v *viewer) live(blocks bool) reloader {
 	var played, next int64
 	return func(ctx context.Context) (time.Duration, bool) {
-		a := v.heard(ctx, v.ch, v.log, v.client.get(ctx, v.log.playlistPath(next), v.ch.holdLimit()), v.origin, false)
+		a := v.heard(ctx, v.ch, v.log, v.client.get(ctx, v.log.playlistPath(next), v.ch.reloadTimeout()), v.origin, false)
 		if next = 0; a.Status != http.StatusOK {
 			return 0, false
 		}
@@ -210,7 +211,7 @@ func (v *viewer) rewinding() reloader {
 			from = v.pastSlot(v.options.Audience.Depth)
 			playing = from
 		}
-		r := v.client.get(ctx, v.log.path+"media.m3u8?start="+date(v.log.grid.Middle(from)), v.ch.holdLimit())
+		r := v.client.get(ctx, v.log.path+"media.m3u8?start="+date(v.log.grid.Middle(from)), v.ch.reloadTimeout())
 		a := v.log.rewind(r, v.origin, from, judge.Endless, false)
 		if a.Status == http.StatusOK && playing <= a.Last {
 			v.download(ctx, playing, judge.ByViewer)
@@ -249,7 +250,7 @@ func (v *viewer) storm(ctx context.Context, storm Storm) {
 		}
 		v.log = v.ch.hls[v.random.IntN(len(v.ch.hls))]
 		if !v.download(ctx, v.pastSlot(storm.Depth), judge.InStorm) {
-			pause(ctx, retryAfter/4)
+			timeline.Sleep(ctx, retryAfter/4)
 		}
 	}
 }
@@ -257,7 +258,7 @@ func (v *viewer) storm(ctx context.Context, storm Storm) {
 // stall asks for more than a socket holds and reads none of it, on a new connection each time.
 func (v *viewer) stall(ctx context.Context) {
 	const requests, lasts = 1000, 15
-	for ; ctx.Err() == nil; pause(ctx, lasts*v.ch.segment) {
+	for ; ctx.Err() == nil; timeline.Sleep(ctx, lasts*v.ch.segment) {
 		v.client.close()
 		e, listed := v.log.entry(v.log.edge().Last)
 		if listed && v.client.dial(ctx, time.Now().Add(requestTimeout)) == nil {

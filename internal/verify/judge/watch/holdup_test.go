@@ -20,3 +20,16 @@ func TestAHoldupThatGrowsIsOneLossOfEveryChannel(t *testing.T) {
 		t.Errorf("got %+v", losses)
 	}
 }
+
+func TestShardsThatAreHeldUpTogetherAreToldApart(t *testing.T) {
+	var a account
+	for _, h := range []struct{ share, channel string }{{"b/0", "news"}, {"b/1", "match"}, {"b/1", "film"}} {
+		holdup := source.Holdup{Site: "b", From: time.Unix(100, 0), To: time.Unix(101, 0), By: time.Second, Share: h.share}
+		a.add(source.Record{Holdups: []source.Holdup{holdup}, Shares: map[string][]string{h.share: {h.channel}}}, time.Time{})
+	}
+	s := a.source(nil, []string{"a", "b", "c"})
+	losses := slices.DeleteFunc(s.Losses, func(l judge.Loss) bool { return l.Share == "" })
+	if len(losses) != 2 || !slices.Equal(s.Shares["b/1"], []string{"film", "match"}) {
+		t.Errorf("got %+v, with %v", losses, s.Shares)
+	}
+}

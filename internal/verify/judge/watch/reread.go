@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/verify/judge"
 )
 
@@ -55,7 +56,7 @@ type rereader struct {
 
 // again waits for the next try, if there is to be one.
 func (r rereader) again(ctx context.Context) bool {
-	return time.Now().Before(r.deadline) && pause(ctx, retryAfter)
+	return time.Now().Before(r.deadline) && timeline.Sleep(ctx, retryAfter)
 }
 
 // living returns the packagers to ask at the end. One that is dead already has its outage in the record, so its

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/verify/judge"
 )
 
@@ -143,7 +144,7 @@ func (w *Watcher) probeAll(ctx context.Context) {
 func (w *Watcher) probe(ctx context.Context, node string, describe func() judge.Outage, answers func() bool) bool {
 	var outage judge.Outage
 	lastUp := time.Unix(0, w.record.Start)
-	for down := false; ; pause(ctx, probeEvery) {
+	for down := false; ; timeline.Sleep(ctx, probeEvery) {
 		asked := time.Unix(0, Now())
 		up, over := answers(), ctx.Err() != nil
 		if down && (up || over) {

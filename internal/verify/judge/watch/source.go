@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockstep/internal/encoder/synthetic/source"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/verify/judge"
 )
 
@@ -24,6 +25,7 @@ type account struct {
 	ranges    map[source.Range]source.Range   // each as it grows, by what does not change
 	holdups   map[source.Holdup]source.Holdup // likewise
 	overflows map[overflowKey]source.Overflow // likewise
+	shares    map[string][]string             // every channel that each has had
 	holes     []judge.Window                  // periods for which the source had forgotten its ranges
 }
 
@@ -61,7 +63,7 @@ func (w *Watcher) followSource(ctx context.Context) {
 	}
 	since := time.Unix(0, w.record.Start).Add(-lookBack - w.record.Ahead)
 	for last := false; !last; {
-		last = !pause(ctx, askSourceEvery)
+		last = !timeline.Sleep(ctx, askSourceEvery)
 		asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), sourceTimeout)
 		if record, err := w.target.Source.Record(asking, since); err == nil {
 			w.account.add(record, since)
@@ -74,13 +76,16 @@ func (w *Watcher) followSource(ctx context.Context) {
 func (a *account) add(record source.Record, since time.Time) {
 	if a.ranges == nil {
 		a.ranges, a.holdups = map[source.Range]source.Range{}, map[source.Holdup]source.Holdup{}
-		a.overflows = map[overflowKey]source.Overflow{}
+		a.overflows, a.shares = map[overflowKey]source.Overflow{}, map[string][]string{}
 	}
 	for _, o := range record.Overflows {
 		a.overflows[overflowKey{o.Encoder, o.From.UnixNano()}] = o
 	}
 	for _, h := range record.Holdups {
-		a.holdups[source.Holdup{Site: h.Site, From: h.From.UTC()}] = h
+		a.holdups[source.Holdup{Site: h.Site, From: h.From.UTC(), Share: h.Share}] = h
+	}
+	for name, channels := range record.Shares {
+		a.shares[name] = slices.Compact(slices.Sorted(slices.Values(append(a.shares[name], channels...))))
 	}
 	for _, r := range record.Ranges {
 		key := r
@@ -103,7 +108,7 @@ func (a *account) source(channels []*channel, sites []string) *judge.Source {
 	if len(a.lives) == 0 {
 		return nil
 	}
-	s := &judge.Source{Clock: a.clocks()}
+	s := &judge.Source{Clock: a.clocks(), Shares: a.shares}
 	doubt := func(channel string, from, to judge.Time) {
 		for site := range sites {
 			s.Losses = append(s.Losses, judge.Loss{Site: site, Channel: channel, From: from, To: to, Doubtful: true})
@@ -126,7 +131,7 @@ func (a *account) source(channels []*channel, sites []string) *judge.Source {
 	for _, h := range a.holdups {
 		site := slices.Index(sites, h.Site)
 		if site >= 0 {
-			s.Losses = append(s.Losses, judge.Loss{Site: site, From: h.From.UnixNano(), To: h.To.UnixNano(), Late: h.By})
+			s.Losses = append(s.Losses, judge.Loss{Site: site, Share: h.Share, From: h.From.UnixNano(), To: h.To.UnixNano(), Late: h.By})
 		}
 	}
 

@@ -19,6 +19,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/verify/judge"
 )
 
@@ -193,7 +194,7 @@ func (w *Watcher) followAll(ctx context.Context, ch *channel) {
 
 // keepWriting moves what has been seen from memory to the record, one channel at a time.
 func (w *Watcher) keepWriting(ctx context.Context) {
-	for i := 0; pause(ctx, writeEvery/time.Duration(len(w.channels))); i++ {
+	for i := 0; timeline.Sleep(ctx, writeEvery/time.Duration(len(w.channels))); i++ {
 		w.writeOut(w.channels[i%len(w.channels)])
 	}
 }
@@ -239,16 +240,16 @@ func (w *Watcher) follow(ctx context.Context, ch *channel, l *log, origin int) {
 	c := &client{origin: &w.target.Origins[origin]}
 	defer c.close()
 	if ch.position >= len(w.present) {
-		pause(ctx, time.Duration(l.grid.Middle(ch.First)-Now()))
+		timeline.Sleep(ctx, time.Duration(l.grid.Middle(ch.First)-Now()))
 	}
-	pause(ctx, rand.N(retryAfter)) // or the origin's listen queue overflows
+	timeline.Sleep(ctx, rand.N(retryAfter)) // or the origin's listen queue overflows
 	// The channel's end may be put off meanwhile, so the playlist must say when it has come.
 	for next := int64(0); ctx.Err() == nil && next < cmp.Or(ch.Tracks[l.track].End, judge.Endless); {
-		r := c.get(ctx, l.playlistPath(next), ch.holdLimit())
+		r := c.get(ctx, l.playlistPath(next), ch.reloadTimeout())
 		a := w.heard(ctx, ch, l, r, origin, true)
 		if a.Status != http.StatusOK {
 			if next == 0 {
-				pause(ctx, retryAfter)
+				timeline.Sleep(ctx, retryAfter)
 			}
 			next = 0
 			continue
@@ -257,14 +258,14 @@ func (w *Watcher) follow(ctx context.Context, ch *channel, l *log, origin int) {
 			return
 		}
 		if a.Last < next {
-			pause(ctx, retryAfter/4)
+			timeline.Sleep(ctx, retryAfter/4)
 		}
 		next = a.Last + 1
 	}
 }
 
-// holdLimit is how long a viewer waits for a blocking reload before it connects again.
-func (ch *channel) holdLimit() time.Duration { return max(2*ch.segment, 3*time.Second) }
+// reloadTimeout is how long a viewer waits for a blocking reload before it connects again.
+func (ch *channel) reloadTimeout() time.Duration { return max(2*ch.segment, 3*time.Second) }
 
 // heard records an answer and, if it is the first to list a slot, starts the checks that must follow at once.
 func (w *Watcher) heard(ctx context.Context, ch *channel, l *log, r reply, origin int, follower bool) judge.Answer {
@@ -289,13 +290,4 @@ func (w *Watcher) heard(ctx context.Context, ch *channel, l *log, r reply, origi
 // sampled picks the same share of slots in every region and every observer.
 func (w *Watcher) sampled(name string, slot int64, share float64) bool {
 	return float64(xxh3.HashStringSeed(name, w.options.Seed+uint64(slot))>>11) < share*(1<<53)
-}
-
-// pause sleeps, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -10,13 +10,13 @@ import (
 	"lockstep/internal/store/slots"
 )
 
-// HasOnlySpares reports whether slot n needs none of this site's own copies, since another site sends it. That holds until a third
-// of a slot after its end at most, which is far from any deadline. Copies with evidence are never spare: they are compared.
-// Nor are those of one slot in policy.ReadSparesEvery, which show whether encoders still differ.
-func (ch *Channel) HasOnlySpares(n timeline.Slot) bool {
+// MayLeaveUnread reports whether slot n needs none of this site's own copies, since another site sends it. That holds until a third
+// of a slot after its end at most, which is far from any deadline. Copies with evidence are always read: they are compared.
+// Nor are those of one slot in policy.SampleCopiesEvery, which show whether encoders still differ.
+func (ch *Channel) MayLeaveUnread(n timeline.Slot) bool {
 	late, slot := ch.Late(n), ch.Cfg.Duration()
 	inTime := -slot-policy.LeaseMargin < late && late < min(slot/3, 3*ch.Cluster.RepairAfter)
-	isSample := (ch.ID+uint64(n))%policy.ReadSparesEvery == 0
+	isSample := (ch.ID+uint64(n))%policy.SampleCopiesEvery == 0
 	if n <= ch.Cfg.First || !inTime || isSample || ch.Cfg.Feed != nil || !ch.supply.EncoderReports() {
 		return false
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // A recovery admits a store that may have voted before, and only the other nodes can say what came of those votes.
-// While one of them is out of reach, the store holds back: it abstains from the slots that its membership may have voted
+// While one of them is out of reach, the store abstains from the slots that its membership may have voted
 // on, and votes on all later ones. So live goes on, and nothing is decided twice. That ends when its peers have decided
 // those slots without it, or with a recovery in which every such node answers or is given up by the operator.
 
@@ -29,60 +29,56 @@ func (ch *Channel) Seize(lostStateAt time.Duration) Actions {
 		}
 	}
 	ch.learnVoterSets()
-	ch.holdBack(before, votedTill)
+	ch.abstain(before, votedTill)
 	return ch.actions()
 }
 
-// holdBack extends the held slots over the memberships that the store has gained, up to the first slot that those cannot have voted on.
+// abstain extends the abstention over the memberships that the store has gained, up to the first slot that those cannot have voted on.
 // votedTill is the last moment, in monotonic time, at which another holder of those memberships may have voted.
 // Nothing in reach shows how far the source had come by then: later input may be a backlog at any pace, or may have jumped
-// back, and the plan may have missed a lead. So the hold allows for any time that the source may have had, and never narrows.
-func (ch *Channel) holdBack(before []slots.Membership, votedTill time.Duration) {
+// back, and the plan may have missed a lead. So the abstention allows for any time that the source may have had, and never narrows.
+func (ch *Channel) abstain(before []slots.Membership, votedTill time.Duration) {
 	unvoted := ch.SlotAt(ch.supply.LatestNow()-ch.Clock.Since(votedTill)) + ch.Cfg.Slots(2)
 	for _, now := range ch.Memberships {
 		had := func(b slots.Membership) bool {
 			return b.Member && b.From <= max(now.From, ch.LowWatermark.Below) && now.To <= b.To
 		}
 		if now.Member && !slices.ContainsFunc(before, had) {
-			ch.heldBelow = max(ch.heldBelow, min(now.To, unvoted))
+			ch.abstainsBelow = max(ch.abstainsBelow, min(now.To, unvoted))
 		}
 	}
 }
 
-// ReviewHold ends the hold once every held slot is decided.
-func (ch *Channel) ReviewHold() Actions {
-	if ch.heldBelow == 0 {
+// ReviewAbstention ends it once all its slots are decided.
+func (ch *Channel) ReviewAbstention() Actions {
+	if ch.abstainsBelow == 0 {
 		return Actions{}
 	}
-	if len(ch.HeldMemberships()) == 0 {
-		ch.heldBelow = 0
+	if len(ch.AbstainingMemberships()) == 0 {
+		ch.abstainsBelow = 0
 		ch.pending.Save = true
 	}
 	return ch.actions()
 }
 
-// HeldBelow returns the slot below which the store holds back, or 0.
-func (ch *Channel) HeldBelow() timeline.Slot { return ch.heldBelow }
+// AbstainsBelow returns the slot below which the store abstains, or 0.
+func (ch *Channel) AbstainsBelow() timeline.Slot { return ch.abstainsBelow }
 
-// EndHold is for a recovery in which every node that may know a held slot has had its say. The caller saves the channel.
-func (ch *Channel) EndHold() { ch.heldBelow = 0 }
+// EndAbstention is for a recovery in which every node that may know one of its slots has had its say. The caller saves the channel.
+func (ch *Channel) EndAbstention() { ch.abstainsBelow = 0 }
 
-// HeldUntil returns one past the last held slot that the channel has.
-func (ch *Channel) HeldUntil() timeline.Slot {
-	return min(ch.heldBelow, ch.Cfg.End, cmp.Or(ch.ending.decided, ch.Cfg.End))
+// AbstainsUntil returns one past the last slot of the channel from which the store abstains.
+func (ch *Channel) AbstainsUntil() timeline.Slot {
+	return min(ch.abstainsBelow, ch.Cfg.End, cmp.Or(ch.ending.decided, ch.Cfg.End))
 }
 
-// HeldMemberships returns the memberships that have a held slot which is undecided here.
-func (ch *Channel) HeldMemberships() (held []slots.Membership) {
+// AbstainingMemberships returns the memberships in which it abstains from a slot that is undecided here.
+func (ch *Channel) AbstainingMemberships() (all []slots.Membership) {
 	for _, membership := range ch.Memberships {
-		from, to := max(membership.From, ch.LowWatermark.Below), min(membership.To, ch.HeldUntil())
-		undecided := func(t *slots.Track) bool {
-			start, end := t.Ledger().Hole(from, to)
-			return start < end
-		}
-		if membership.Member && from < to && slices.ContainsFunc(ch.Tracks, undecided) {
-			held = append(held, membership)
+		from, to := max(membership.From, ch.LowWatermark.Below), min(membership.To, ch.AbstainsUntil())
+		if membership.Member && ch.LacksOutcome(from, to) {
+			all = append(all, membership)
 		}
 	}
-	return held
+	return all
 }

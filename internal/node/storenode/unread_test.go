@@ -34,8 +34,8 @@ func (c *cluster) differ() {
 	}
 }
 
-// beginSpare has a site begin a copy of the next slot. It returns the frames that end it.
-func (c *cluster) beginSpare(site int) (ts *testStream, segment sample.Segment, rest []byte) {
+// beginUnread has a site begin a copy of the next slot. It returns the frames that end it.
+func (c *cluster) beginUnread(site int) (ts *testStream, segment sample.Segment, rest []byte) {
 	s, segment := c.sites[site], c.segment()
 	segment.Size = 24 << 10
 	s.report(c.next, false)
@@ -49,7 +49,7 @@ func TestASpareCopyIsDroppedUnreadOnceItsSlotIsDecided(t *testing.T) {
 	c := startDiffering(t)
 	eventually(t, "a short copy is answered as a whole one", func() bool {
 		c.differ()
-		ts, segment, _ := c.beginSpare(2)
+		ts, segment, _ := c.beginUnread(2)
 		must(ts.body.Write(uploads.AppendEnd(nil, 1, true))) // three of its four chunks are missing
 		segment.Size++
 		c.sites[0].deliver(segment)
@@ -65,20 +65,20 @@ func TestASpareCopyIsDroppedUnreadOnceItsSlotIsDecided(t *testing.T) {
 }
 
 func TestASpareCopyIsPublishedIfNoOtherComes(t *testing.T) {
-	ts, segment, rest := startDiffering(t).beginSpare(1)
+	ts, segment, rest := startDiffering(t).beginUnread(1)
 	must(ts.body.Write(rest))
 	ts.expect(http.StatusOK, "", <-ts.answers[1])
 	ts.expectPublished(t, segment)
 }
 
 func TestAnUnreadSpareCopyOutlivesItsStream(t *testing.T) {
-	ts, segment, rest := startDiffering(t).beginSpare(1)
+	ts, segment, rest := startDiffering(t).beginUnread(1)
 	must(ts.body.Write(append(rest, frame(uploads.Answer, 1, nil)...)))
 	ts.expectPublished(t, segment)
 }
 
 func TestABrokenSpareCopyIsRefusedUnlessItsEncoderCallsItPlain(t *testing.T) {
-	ts, _, _ := startDiffering(t).beginSpare(1)
+	ts, _, _ := startDiffering(t).beginUnread(1)
 	must(ts.body.Write(append(frame(uploads.Piece, 1, []byte("this is no MP4 at all")), frame(uploads.End, 1, nil)...)))
 	if got := <-ts.answers[1]; got.status/100 != 4 {
 		t.Errorf("the answer was %v; want a refusal", got)
