@@ -18,10 +18,12 @@ const (
 	Corrected Version = 4
 	// Recorded adds all that c35a30af would drop, misread or render in another way. Most of it is facts that c35a30af inferred.
 	Recorded Version = 5
+	// Accounted adds all that 9b6c3242 would drop, misread or render in another way.
+	Accounted Version = 6
 
 	// OldestPeer is the version of the oldest release that may run beside this one, which is 0.4.0 (c35a30af). Nodes always write
 	// at least that, and refuse a peer that reads less. What any release has stored is still read.
 	OldestPeer = Corrected
 	// Newest is the highest that this build reads.
-	Newest = Recorded
+	Newest = Accounted
 )
