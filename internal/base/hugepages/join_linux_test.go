@@ -23,7 +23,7 @@ func TestOnlyRangesThatAreInUseAreJoined(t *testing.T) {
 		clear(memory[int(skip)+i*hugePage:][:sixteenths*hugePage/16])
 	}
 	at := func(i uintptr) uintptr { return mapped + skip + i*hugePage }
-	got := slices.DeleteFunc(fullRanges(at(0)), func(r addresses) bool { return r.from >= at(6) }) // a neighbour's
+	got := fullRanges(addresses{at(0), at(6)})
 	if want := []addresses{{at(0), at(2)}, {at(4), at(5)}}; !slices.Equal(got, want) {
 		t.Errorf("got %x; want %x", got, want)
 	}
@@ -34,8 +34,8 @@ func TestTheHeapIsFoundAfterItHasGrown(t *testing.T) {
 	start := heapAddress()
 	grown := bytes.Repeat([]byte{1}, 80<<20) // more than one of the runtime's arenas
 	last := uintptr(unsafe.Pointer(&grown[len(grown)-hugePage]))
-	if !slices.ContainsFunc(fullRanges(start), func(r addresses) bool { return r.from <= last && last < r.to }) {
-		t.Errorf("from %x it finds %x, which lacks %x", start, fullRanges(start), last)
+	if found := fullRanges(heapFrom(start)); !slices.ContainsFunc(found, func(r addresses) bool { return r.from <= last && last < r.to }) {
+		t.Errorf("from %x it finds %x, which lacks %x", start, found, last)
 	}
 	runtime.KeepAlive(grown)
 }
