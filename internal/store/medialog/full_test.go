@@ -49,6 +49,31 @@ func fillByPurpose(t *testing.T, withLoans bool) {
 	})
 }
 
+func TestEachPurposeGetsTheSameRoomHoweverSlowlyFilesAreMade(t *testing.T) {
+	shares := func(delay time.Duration) (copies [Move + 1]int) {
+		synctest.Test(t, func(t *testing.T) {
+			o := withFaults(t, disktest.Faulty{BeforeCreate: func(string) error { time.Sleep(delay); return nil }})
+			o.MaxDisk = smallDisk
+			l, segment := open(t, o), noise(1, mib/4)
+			l.SetReserve(2 * mib)
+			for purpose := range copies {
+				for ; ; copies[purpose]++ {
+					synctest.Wait()
+					if _, err := save(l, Purpose(purpose), segment, mib); errors.Is(err, ErrNoRoom) {
+						break
+					} else if err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+		})
+		return copies
+	}
+	if prompt, slow := shares(0), shares(200*time.Millisecond); slow != prompt || slow[Repair] == 0 {
+		t.Errorf("the purposes had room for %v copies, and for %v with files that are made at once", slow, prompt)
+	}
+}
+
 func TestAHungDiskHoldsNoCopyForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		back := make(chan struct{})

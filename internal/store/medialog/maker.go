@@ -71,9 +71,11 @@ func (m *maker) create(number uint32) (disk.File, error) {
 	if err := file.Allocate(m.fileSize); err != nil {
 		return nil, errors.Join(err, file.Close(), m.options.Folder.Remove(fileName(number)))
 	}
+	m.measuring.Lock() // or a measurement that began before the file took its room would count that room twice
 	m.mu.Lock()
 	m.files[number] = m.fileSize
 	m.mu.Unlock()
+	m.measuring.Unlock()
 	m.measure()
 	if err := m.options.Folder.SyncDir(); err != nil {
 		return nil, errors.Join(err, file.Close())

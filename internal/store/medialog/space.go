@@ -50,7 +50,8 @@ type Space struct {
 
 	limit        string // which of the two
 	votes, total int64
-	end          int64 // the position at which the log runs out of files that it has or may make
+	made         int64 // the position at which the files that the log has end
+	end          int64 // the same, with those that it may make
 }
 
 // Spare returns what may be written before the core must make room, or how much it must make. It starts
@@ -126,10 +127,23 @@ func (l *Log) Space() Space {
 }
 
 // spaceNow allows for what has been appended since the measurement. The caller holds the lock.
+//
+// Files that are due count as used before they are made. So every mark goes by the head, as Writable does,
+// and copies are refused in the order of their purposes however slow the maker is.
 func (l *Log) spaceNow() Space {
 	space := l.space
+	unmade := max(min(l.endOfDueFiles(), space.end)-space.made, 0)
+	space.Used, space.Free = space.Used+unmade, space.Free-unmade
 	space.Writable, space.Reserve = space.end-l.head, l.reserve
 	return space
+}
+
+// endOfDueFiles returns how far the maker has to go: through the file of the newest byte, and the one after it.
+func (l *Log) endOfDueFiles() int64 {
+	if l.head == 0 {
+		return 0
+	}
+	return ((l.head-1)/l.fileSize + 2) * l.fileSize
 }
 
 // writing returns how long the write or sync that is under way has taken.
@@ -183,7 +197,7 @@ func (l *Log) measure() Space {
 		}
 	}
 	s.votes, s.total = min(max(minVotesRoom, l.fileSize), total/16), total
-	s.end = made + max(s.Free-s.votes, 0)/l.fileSize*l.fileSize
+	s.made, s.end = made, made+max(s.Free-s.votes, 0)/l.fileSize*l.fileSize
 	l.space = s
 	return s
 }
