@@ -9,6 +9,7 @@ It also verified the whole copy again before the last byte, and so gave up for p
 
 **Fix.** A copy that reaches into the ring's oldest quarter is copied out first. Of any other, only a piece that the head passed before it was sent counts against it. That also saves a pass over each byte.
 
-**What stays.** An answer that takes longer than a quarter of the ring's time can still be broken off.
+**Second fix.** An answer that took longer than a quarter of the ring's time was still broken off, and the judge had been taught to ask again. Now each 256 KiB is copied out of the ring before it is written, so all that was sent is known to be right.
+If the head passes the rest, that comes from the disk. The judge no longer asks again. It costs one more copy of each byte of a large answer, within the processor's cache.
 
-**Tests.** `TestAViewDeclinesACopyThatIsAboutToLeaveTheRing` and `TestAViewGoesOnThoughWhatItHasSentIsOverwritten`
+**Tests.** `TestACopyThatLeavesTheRingDuringAnAnswerArrivesWhole`, `TestAViewDeclinesACopyThatIsAboutToLeaveTheRing` and `TestAViewGoesOnThoughWhatItHasSentIsOverwritten`

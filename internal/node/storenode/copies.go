@@ -63,7 +63,7 @@ func (n *node) sendCopies(w http.ResponseWriter, r *http.Request, p priority, fi
 	defer memory.leave(amount)
 	first := copies[0].ref
 	kind := first.Channel.Tracks[first.Track].Kind
-	if areLarge := size >= int64(len(copies))*store.SmallSegment; areLarge && n.sendFromRing(w, r, kind, copies) {
+	if areLarge := size >= int64(len(copies))*store.SmallSegment; areLarge && n.sendFromRing(w, r, kind, copies, p) {
 		return nil
 	}
 	answer := buffers.Get(int(size))
@@ -77,7 +77,7 @@ func (n *node) sendCopies(w http.ResponseWriter, r *http.Request, p priority, fi
 }
 
 // sendFromRing answers with the copies as they lie in memory, unless one of them does not.
-func (n *node) sendFromRing(w http.ResponseWriter, r *http.Request, kind config.Kind, copies []found) bool {
+func (n *node) sendFromRing(w http.ResponseWriter, r *http.Request, kind config.Kind, copies []found, p priority) bool {
 	view := n.media.View()
 	defer view.Close()
 	for _, c := range copies {
@@ -85,8 +85,23 @@ func (n *node) sendFromRing(w http.ResponseWriter, r *http.Request, kind config.
 			return false
 		}
 	}
-	n.sendMedia(w, r, kind, int(sizeOf(copies)), view.Send)
+	n.sendMedia(w, r, kind, int(sizeOf(copies)), func(body io.Writer) error { return n.sendView(r.Context(), body, view, copies, p) })
 	return true
+}
+
+// sendView writes a view of the copies. If they leave the ring before a slow reader has them, the rest comes from the disk.
+func (n *node) sendView(ctx context.Context, body io.Writer, view *medialog.View, copies []found, p priority) error {
+	sent, err := view.Send(body)
+	if !errors.Is(err, medialog.ErrOvertaken) {
+		return err
+	}
+	answer := buffers.Get(int(sizeOf(copies)))
+	defer buffers.Put(answer)
+	if err := n.readCopies(ctx, answer, copies, p); err != nil {
+		return err
+	}
+	_, err = body.Write(answer[sent:])
+	return err
 }
 
 // readCopies fills answer with the copies, verified.

@@ -74,7 +74,7 @@ func TestARingThatHasGrownKeepsWhatItHadAndClaimsNoMore(t *testing.T) {
 	mustSave(t, l, make([]byte, minRing))
 
 	var sent bytes.Buffer
-	if !added || view.Send(&sent) != nil || !bytes.Equal(sent.Bytes(), late) {
+	if _, err := view.Send(&sent); !added || err != nil || !bytes.Equal(sent.Bytes(), late) {
 		t.Error("an answer that had begun is broken off")
 	}
 	if view.Close(); <-grown != nil || !l.ReadRecent(sent.Bytes(), at, outcome.Of(late)) {

@@ -5,35 +5,26 @@ import (
 	"io"
 	"slices"
 
+	"lockstep/internal/base/buffers"
 	"lockstep/internal/outcome"
 )
 
-// ErrOvertaken means that a View's bytes changed while they were being written.
+// sendChunk is small enough to stay in the processor's cache between its copying and its encryption.
+const sendChunk = 256 << 10
+
+// ErrOvertaken means that the rest of a View's bytes must be read from the disk.
 var ErrOvertaken = errors.New("the copy left the ring while it was being sent")
 
 // View is copies as they lie in the ring, to be sent without being gathered first. Nothing keeps them
 // there: appends may overwrite them. One goroutine uses it, and must Close it.
 type View struct {
 	recent
-	copies []viewed
-}
-
-type viewed struct {
 	pieces []viewedPiece
-	want   outcome.Value
 }
 
 type viewedPiece struct {
 	bytes    []byte
 	position int64
-}
-
-func (c viewed) intact() bool {
-	var checker outcome.Checker
-	for _, piece := range c.pieces {
-		checker.Add(piece.bytes)
-	}
-	return checker.Matches(c.want)
 }
 
 // View returns an empty one.
@@ -53,49 +44,48 @@ func (v *View) Add(at Location, want outcome.Value) bool {
 	if want.IsGap() {
 		return false
 	}
-	l, c := v.log, viewed{want: want}
+	var pieces []viewedPiece
+	var checker outcome.Checker
 	extents, _ := readTrailer(int(want.Size), at.File, at.Offset, v.read)
 	for _, e := range extents {
-		position := l.positionOf(e.file, e.offset)
+		position := v.log.positionOf(e.file, e.offset)
 		start, wrapped, _ := v.find(position, int64(e.length))
-		c.pieces = append(c.pieces, viewedPiece{start, position}, viewedPiece{wrapped, position + int64(len(start))})
+		pieces = append(pieces, viewedPiece{start, position}, viewedPiece{wrapped, position + int64(len(start))})
+		checker.Add(start)
+		checker.Add(wrapped)
 	}
-	c.pieces = slices.DeleteFunc(c.pieces, func(piece viewedPiece) bool { return len(piece.bytes) == 0 })
-	if !c.intact() { // which it is not if any of that failed
+	if !checker.Matches(want) { // which it is not if any of that failed
 		return false
 	}
-	v.copies = append(v.copies, c)
+	v.pieces = append(v.pieces, pieces...)
 	return true
 }
 
-// Send writes the copies. If the head has passed a piece before that was sent, its copy is verified again before the last byte goes.
-// So no wrong one ever arrives whole.
-func (v *View) Send(w io.Writer) error {
-	for _, c := range v.copies {
-		var last [1]byte
-		wasPassed := false
-		for i, piece := range c.pieces {
-			if end := len(piece.bytes) - 1; i == len(c.pieces)-1 {
-				piece.bytes, last[0] = piece.bytes[:end], piece.bytes[end]
+// Send writes the copies, and returns how many bytes it wrote. Those are right, also if it ends with ErrOvertaken:
+// a slow reader can hold a write for any time, so each chunk is copied out of the ring before it is written.
+func (v *View) Send(w io.Writer) (sent int, err error) {
+	staged := buffers.Get(sendChunk)
+	defer buffers.Put(staged)
+	for _, piece := range v.pieces {
+		for chunk := range slices.Chunk(piece.bytes, sendChunk) {
+			if copy(staged, chunk); v.hasPassed(piece.position) {
+				return sent, ErrOvertaken
 			}
-			if _, err := w.Write(piece.bytes); err != nil {
-				return err
+			if _, err := w.Write(staged[:len(chunk)]); err != nil {
+				return sent, err
 			}
-			wasPassed = wasPassed || v.hasPassed(piece.position)
-		}
-		if wasPassed && !c.intact() {
-			return ErrOvertaken
-		}
-		if _, err := w.Write(last[:]); err != nil {
-			return err
+			sent, piece.position = sent+len(chunk), piece.position+int64(len(chunk))
 		}
 	}
-	return nil
+	return sent, nil
 }
 
 // hasPassed reports whether the ring may have been overwritten at a position.
 func (v *View) hasPassed(position int64) bool {
 	v.log.mu.Lock()
 	defer v.log.mu.Unlock()
+	if larger := v.log.ring; larger != v.ring { // nothing has been written to the View's since that took over
+		return position < larger.oldest
+	}
 	return position < v.ring.tail(v.log.head)
 }

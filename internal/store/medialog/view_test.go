@@ -19,14 +19,14 @@ func TestAViewSendsCopiesAcrossFilesAndTheRingsEnd(t *testing.T) {
 		if view.Add(atA, outcome.Of(b[1:])) || !view.Add(atA, outcome.Of(a)) || !view.Add(atB, outcome.Of(b)) {
 			t.Error("the view took a wrong copy, or refused a right one")
 		}
-		if err := view.Send(&sent); err != nil || !bytes.Equal(sent.Bytes(), slices.Concat(a, b)) {
+		if _, err := view.Send(&sent); err != nil || !bytes.Equal(sent.Bytes(), slices.Concat(a, b)) {
 			t.Errorf("round %d sent other bytes: %v", i, err)
 		}
 		view.Close()
 	}
 }
 
-func TestAViewThatIsOvertakenNeverSendsAWholeCopy(t *testing.T) {
+func TestAViewThatIsOvertakenHasSentOnlyRightBytes(t *testing.T) {
 	l, first := open(t, Options{}), noise(0, mib)
 	at := mustSave(t, l, first)
 	view := l.View()
@@ -34,9 +34,8 @@ func TestAViewThatIsOvertakenNeverSendsAWholeCopy(t *testing.T) {
 	if !view.Add(at, outcome.Of(first)) {
 		t.Fatal("a new copy is not in the ring")
 	}
-	mustSave(t, l, make([]byte, l.ringSize()))
-	var sent bytes.Buffer
-	if err := view.Send(&sent); !errors.Is(err, ErrOvertaken) || sent.Len() >= len(first) {
+	sent := busyWriter{before: func() { mustSave(t, l, make([]byte, l.ringSize())) }}
+	if n, err := view.Send(&sent); !errors.Is(err, ErrOvertaken) || n == 0 || !bytes.Equal(sent.Bytes(), first[:n]) {
 		t.Fatalf("it sent %d of %d bytes: %v", sent.Len(), len(first), err)
 	}
 }
@@ -90,7 +89,8 @@ func TestAViewGoesOnThoughWhatItHasSentIsOverwritten(t *testing.T) {
 			mustSave(t, l, make([]byte, l.ringSize()*3/4))
 		}
 	}
-	if !view.Add(at, outcome.Of(segment)) || view.Send(&sent) != nil || !bytes.Equal(sent.Bytes(), segment) {
+	added := view.Add(at, outcome.Of(segment))
+	if _, err := view.Send(&sent); !added || err != nil || !bytes.Equal(sent.Bytes(), segment) {
 		t.Errorf("it sent %d of %d bytes", sent.Len(), len(segment))
 	}
 }
