@@ -7,6 +7,9 @@ import (
 	"lockstep/internal/encoder/synthetic/feed"
 )
 
+// receiptsBuffer is how many bytes of receipts a socket holds while the node's lock is taken.
+const receiptsBuffer = 4 << 20
+
 // hearReceipts puts what encoders have missed into the source's record, until the socket is closed.
 func (n *node) hearReceipts(socket *net.UDPConn) {
 	datagram := make([]byte, feed.MaxDatagram)

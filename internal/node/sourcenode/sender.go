@@ -64,6 +64,7 @@ func newSender(creds *pki.Credentials, log *slog.Logger) (*sender, error) {
 			s.close()
 			return nil, err
 		}
+		_ = socket.SetReadBuffer(receiptsBuffer) // with less, more receipts are lost while the source is busy
 		s.lanes[i].socket = socket
 	}
 	return s, nil

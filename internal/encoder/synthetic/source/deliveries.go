@@ -22,9 +22,20 @@ const (
 // has dropped and lost receipts have named.
 type Deliveries struct {
 	sent      []delivery // oldest first
+	stretches []stretch  // those that are not yet settled, oldest first
 	last      feed.Receipt
-	explained int64     // missing datagrams that did reach the host
 	readTo    time.Time // when the newest datagram with a receipt was sent, or else the first of all
+	forgotten int64     // datagrams that had no receipt within receiptsWithin, and are in no settled stretch
+	dropped   int64     // by the socket, and not yet found missing; they were behind all that it held
+}
+
+// stretch is the datagrams between the newest of one receipt that was heard, and the newest of the next.
+// A lost receipt can explain only datagrams of its own stretch.
+type stretch struct {
+	until   time.Time // when its newest was sent
+	first   uint64    // Receipt.First of the receipt that ends it
+	unheard int64     // how many its lost receipts have named
+	dropped int64     // how many more the socket had dropped by its end
 }
 
 type delivery struct {
@@ -36,6 +47,9 @@ type delivery struct {
 // Sent notes a datagram. It does not keep the slice.
 func (d *Deliveries) Sent(id uint64, frames []feed.Frame, now time.Time) {
 	for len(d.sent) > 0 && now.Sub(d.sent[0].at) > receiptsWithin {
+		if d.sent[0].frames != nil {
+			d.forgotten++
+		}
 		d.sent = d.sent[1:]
 	}
 	if d.readTo.IsZero() {
@@ -67,31 +81,43 @@ func (d *Deliveries) Hear(r feed.Receipt) (missed Missed) {
 	}
 	switch {
 	case restarted:
-		d.sent, d.last, d.explained = d.sent[oldest:], r, 0
+		*d = Deliveries{sent: d.sent[oldest:], last: r, readTo: d.readTo}
 		return missed
-	case r.First < expected: // it was overtaken
+	case r.First < expected: // it was overtaken, and so counted as lost
+		if i := slices.IndexFunc(d.stretches, func(s stretch) bool { return s.first > r.First }); i >= 0 {
+			d.stretches[i].unheard -= int64(len(r.IDs))
+		}
 		return missed
 	}
-	missed.Dropped = int64(r.Dropped - d.last.Dropped)
-	d.explained += int64(r.First-expected) + missed.Dropped
-	if d.last = r; newest >= 0 {
-		missed.Lost = d.overtaken()
+	missed.Dropped, d.last = int64(r.Dropped-d.last.Dropped), r
+	d.note(stretch{until: d.readTo, first: r.First, unheard: int64(r.First - expected), dropped: missed.Dropped})
+	for d.readTo.Sub(d.stretches[0].until) > overtakenBy {
+		missed.Lost, d.stretches = append(missed.Lost, d.settle(d.stretches[0])...), d.stretches[1:]
 	}
 	return missed
 }
 
-// overtaken forgets the datagrams that later ones have passed, and returns their frames if more are missing than is explained.
-func (d *Deliveries) overtaken() (lost []feed.Frame) {
-	for horizon := d.readTo.Add(-overtakenBy); d.sent[0].at.Before(horizon); d.sent = d.sent[1:] {
+// note adds a stretch. One with no datagram that is still remembered joins the one before, so that they do not pile up.
+func (d *Deliveries) note(s stretch) {
+	if last := len(d.stretches) - 1; last >= 0 && d.stretches[last].until.Equal(s.until) {
+		s.unheard, s.dropped = s.unheard+d.stretches[last].unheard, s.dropped+d.stretches[last].dropped
+		d.stretches = d.stretches[:last]
+	}
+	d.stretches = append(d.stretches, s)
+}
+
+// settle forgets a stretch's datagrams. If more are missing than it explains, any of those may be the lost ones, so it returns the frames of all.
+func (d *Deliveries) settle(s stretch) (lost []feed.Frame) {
+	missing := d.forgotten
+	for d.forgotten = 0; len(d.sent) > 0 && !d.sent[0].at.After(s.until); d.sent = d.sent[1:] {
 		if d.sent[0].frames != nil {
-			d.explained--
-			lost = append(lost, d.sent[0].frames...)
+			missing, lost = missing+1, append(lost, d.sent[0].frames...)
 		}
 	}
-	if d.explained >= 0 {
+	if d.dropped += s.dropped - max(missing-s.unheard, 0); d.dropped >= 0 {
 		return nil
 	}
-	d.explained = 0
+	d.dropped = 0
 	return lost
 }
 

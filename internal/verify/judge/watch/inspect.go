@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"lockstep/internal/verify/judge"
@@ -14,13 +15,25 @@ import (
 
 // inspect reads a segment that has just been listed from every site's disk and every region.
 func (w *Watcher) inspect(ctx context.Context, ch *channel, l *log, e judge.Entry) {
+	answered := make(chan struct{}, len(ch.origins))
+	listed := sync.OnceValue(func() uint64 {
+		for range ch.origins {
+			if <-answered; l.content(e.Slot) != 0 {
+				break
+			}
+		}
+		return l.content(e.Slot)
+	})
 	w.tasks.Go(func() {
-		if reads := w.readCopies(ctx, ch, l, e, judge.AtListing); ctx.Err() == nil {
+		if reads := w.readCopies(ctx, ch, l, e, judge.AtListing, listed); ctx.Err() == nil {
 			l.copies(reads)
 		}
 	})
 	for _, origin := range ch.origins {
-		w.tasks.Go(func() { w.readBody(ctx, l, e, origin, judge.AtListing) })
+		w.tasks.Go(func() {
+			w.readBody(ctx, l, e, origin, judge.AtListing)
+			answered <- struct{}{}
+		})
 	}
 	if ch.parts != nil {
 		w.tasks.Go(func() { w.readJoined(ctx, ch, l, e, ch.origins[int(e.Slot)%len(ch.origins)]) })

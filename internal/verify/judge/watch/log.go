@@ -290,6 +290,18 @@ func (l *log) init(name string, r reply, origin int, purpose judge.Purpose) {
 	l.playlist.Reads = append(l.playlist.Reads, read)
 }
 
+// content returns that of the body which a region has served for a slot, or 0.
+func (l *log) content(slot int64) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range slices.Backward(l.playlist.Reads) {
+		if r.Slot == slot && !r.Copy && r.Status == http.StatusOK {
+			return r.Content()
+		}
+	}
+	return 0
+}
+
 func (l *log) copies(reads []judge.Read) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

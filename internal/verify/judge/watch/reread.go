@@ -136,7 +136,7 @@ func (r rereader) get(ctx context.Context, origin int, path string, use func(rep
 
 func (r rereader) copies(ctx context.Context, ch *channel, l *log, e judge.Entry, hash uint64) {
 	for {
-		reads := r.readCopies(ctx, ch, l, e, judge.AtEnd)
+		reads := r.readCopies(ctx, ch, l, e, judge.AtEnd, func() uint64 { return hash })
 		if holders(reads, hash) < 2 {
 			r.markFull(ctx, ch.Name, reads)
 			r.markLost(ch.Name, l.grid.Middle(e.Slot), reads)

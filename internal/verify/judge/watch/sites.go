@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/verify/judge"
 )
@@ -44,14 +46,17 @@ func (s *site) stores() (stores []*Store) {
 	return stores
 }
 
-// readCopies asks all sites at once for their own copy of a segment.
-func (w *Watcher) readCopies(ctx context.Context, ch *channel, l *log, e judge.Entry, purpose judge.Purpose) []judge.Read {
+// readCopies asks all sites at once for their own copy of a segment. listed returns the content that a region has served for it, or 0.
+func (w *Watcher) readCopies(ctx context.Context, ch *channel, l *log, e judge.Entry, purpose judge.Purpose, listed func() uint64) []judge.Read {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	if e.IsCut() {
 		e.Name, e.Until = l.grid.Name(e.Slot), 0
 	}
 	path := "/copies" + strings.TrimPrefix(l.segmentPath(e), "/live")
+	isListed := func(body []byte) bool {
+		return judge.Read{Hash: xxh3.Hash(body), Essence: l.essence(e, body)}.Content() == listed()
+	}
 	reads := make([]judge.Read, len(w.sites))
 	var asking sync.WaitGroup
 	for position, s := range w.sites {
@@ -59,7 +64,7 @@ func (w *Watcher) readCopies(ctx context.Context, ch *channel, l *log, e judge.E
 			r := reply{sent: Now(), got: Now()}
 			select {
 			case s.places <- struct{}{}:
-				r = s.read(ctx, ch.Name, path)
+				r = s.read(ctx, ch.Name, path, isListed)
 				<-s.places
 			case <-ctx.Done():
 			}
@@ -71,9 +76,9 @@ func (w *Watcher) readCopies(ctx context.Context, ch *channel, l *log, e judge.E
 	return reads
 }
 
-// read asks every store that has ever voted on the channel, until one has the copy. It asks all at once, since one
-// that has been replaced may hang.
-func (s *site) read(ctx context.Context, channel, path string) reply {
+// read asks every store that has ever voted on the channel, until one has the listed copy. Around a move, another may answer
+// first with its own encoder's. It asks all at once, since one that has been replaced may hang.
+func (s *site) read(ctx context.Context, channel, path string, isListed func(body []byte) bool) reply {
 	best := reply{sent: Now(), status: http.StatusNotFound}
 	stores := s.stores()
 	replies, asked := make(chan reply, len(stores)), 0
@@ -83,17 +88,17 @@ func (s *site) read(ctx context.Context, channel, path string) reply {
 			go func() {
 				var body bytes.Buffer
 				status := store.get(ctx, path, &body)
-				if brokeOff := status == 0 && body.Len() > 0; brokeOff { // as a store does if the copy leaves its memory meanwhile
-					status = store.get(ctx, path, &body)
-				}
 				replies <- reply{status: status, body: body.Bytes()}
 			}()
 		}
 	}
-	for ; asked > 0 && best.status != http.StatusOK; asked-- {
+	for ; asked > 0; asked-- {
 		r := <-replies
-		if r.status != http.StatusNotFound {
+		if r.status == http.StatusOK || r.status != http.StatusNotFound && best.status != http.StatusOK {
 			best.status, best.body = r.status, r.body
+		}
+		if r.status == http.StatusOK && asked > 1 && isListed(r.body) {
+			break
 		}
 	}
 	best.got = Now()
