@@ -105,7 +105,7 @@ func TestADiskThatIsNotThisStoresIsRefused(t *testing.T) {
 	r, a := busyTrio(t)
 	for cause, saved := range map[string]Saved{
 		"store b's":       r.hosts[1].saved,
-		"version 6":       {Batches: [][]byte{{commit.Framed + selfRecord, 1, 6}}},
+		"version 7":       {Batches: [][]byte{{commit.Framed + selfRecord, 1, 7}}},
 		"kind is unknown": {Batches: [][]byte{Format().Records, {commit.Framed - 1}}},
 	} {
 		a.saved = saved

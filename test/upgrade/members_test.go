@@ -111,7 +111,14 @@ func (c running) expectOnePlan(words ...string) {
 
 func TestAClusterWithAControlLogIsUpgradedNodeByNode(t *testing.T) {
 	t.Parallel()
-	old, current := rig.Release(t, lastRelease), rig.Binary(t)
+	for _, release := range []string{fourthRelease, lastRelease} {
+		t.Run(release, func(t *testing.T) { upgradeNodeByNode(t, release) })
+	}
+}
+
+func upgradeNodeByNode(t *testing.T, release string) {
+	t.Parallel()
+	old, current := rig.Release(t, release), rig.Binary(t)
 	c := layOut(t, old, rig.Options{Channels: 4, Differ: true, Edit: func(c *config.Cluster) {
 		c.Window, c.Retention, c.ArchiveSpan, c.Regions = config.MinWindow, 12*time.Second, 4, c.Regions[:2]
 		c.Outputs = []config.Output{{Name: config.LiveOutput}, {Name: "uk"}}

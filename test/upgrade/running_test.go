@@ -29,8 +29,8 @@ import (
 	"lockstep/test/rig"
 )
 
-// The releases so far. The third is the first with a control log, and only the last can run beside this one.
-const firstRelease, secondRelease, logRelease, lastRelease = "87e0ef2", "01d3ce3", "1de96a6f", "c35a30af"
+// The releases so far. The third is the first with a control log, and only the last two can run beside this one.
+const firstRelease, secondRelease, logRelease, fourthRelease, lastRelease = "87e0ef2", "01d3ce3", "1de96a6f", "c35a30af", "9b6c3242"
 
 // running is a cluster whose nodes can each be of any release.
 type running struct {
@@ -352,7 +352,7 @@ func filesIn(t *testing.T, dir string) map[string]time.Time {
 
 func TestUpResumesTheFolderOfEachRelease(t *testing.T) {
 	t.Parallel()
-	for _, releases := range [][]string{{firstRelease}, {secondRelease}, {logRelease}, {lastRelease}, {firstRelease, secondRelease}} {
+	for _, releases := range [][]string{{firstRelease}, {secondRelease}, {logRelease}, {fourthRelease}, {lastRelease}, {firstRelease, secondRelease}} {
 		t.Run(strings.Join(releases, " then "), func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()

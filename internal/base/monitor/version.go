@@ -6,7 +6,7 @@ import (
 )
 
 // Release is the number of the newest section of the changelog.
-const Release = "0.5.0"
+const Release = "0.6.0"
 
 // Version returns Release, and after a plus sign the commit that the Go tool has stamped into the binary, if any.
 // That tells apart two builds of one release.

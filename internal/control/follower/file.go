@@ -19,9 +19,10 @@ import (
 
 const (
 	// A line's version keeps earlier releases from starting on it. Only the number differs between versions.
-	firstVersion    = 1
-	fileVersion     = 2
-	recordedVersion = 3 // of a line with a Recorded item
+	firstVersion     = 1
+	fileVersion      = 2
+	recordedVersion  = 3 // of a line with a Recorded item
+	accountedVersion = 4 // of one with an Accounted item
 	// slack is how far a file may outgrow twice its first line before it is written anew.
 	slack = 64 << 10
 )
@@ -37,15 +38,19 @@ type record struct {
 
 func checksum(text []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) }
 
-func (r record) gated() bool {
-	return slices.ContainsFunc(r.Changes.Items, func(item Item) bool { return item.Recorded })
+// version returns the lowest that keeps out every release which the line's items shut out.
+func (r record) version() int {
+	switch {
+	case slices.ContainsFunc(r.Changes.Items, func(item Item) bool { return item.Accounted }):
+		return accountedVersion
+	case slices.ContainsFunc(r.Changes.Items, func(item Item) bool { return item.Recorded }):
+		return recordedVersion
+	}
+	return fileVersion
 }
 
 func (r record) line() ([]byte, error) {
-	r.Version = fileVersion
-	if r.gated() {
-		r.Version = recordedVersion
-	}
+	r.Version = r.version()
 	text, err := json.Marshal(r)
 	return fmt.Appendf(nil, "%s %s\n", checksum(text), text), err
 }
@@ -59,8 +64,8 @@ func parse(content []byte, cluster string) ([]record, error) {
 		switch {
 		case string(sum) != checksum(text) || json.Unmarshal(text, &r) != nil:
 			return records, fmt.Errorf("line %d is torn or damaged", len(records)+1)
-		case r.Version < firstVersion || r.Version > recordedVersion:
-			return records, fmt.Errorf("it has version %d, and this release reads version %d", r.Version, recordedVersion)
+		case r.Version < firstVersion || r.Version > accountedVersion:
+			return records, fmt.Errorf("it has version %d, and this release reads version %d", r.Version, accountedVersion)
 		case r.Cluster != cluster:
 			return records, errors.New("it is another cluster's")
 		case len(records) == 0 && !r.Changes.Whole:

@@ -275,7 +275,7 @@ func (f *Follower) save(r record) {
 	if f.file.path == "" {
 		return
 	}
-	if !f.file.appendable() || r.gated() { // an earlier release would start on the lines before that one
+	if !f.file.appendable() || r.version() > fileVersion { // an earlier release would start on the lines before that one
 		r = f.Copy().record()
 	}
 	err := f.file.write(r)

@@ -13,6 +13,8 @@ type Item struct {
 	Value    json.RawMessage `json:"value,omitempty"` // empty if it has left the share
 	// Recorded says that the gate has opened to outcome.Recorded, so c35a30af must not start on a share with this item.
 	Recorded bool `json:"recorded,omitempty"`
+	// Accounted says the same of outcome.Accounted and 9b6c3242.
+	Accounted bool `json:"accounted,omitempty"`
 }
 
 // Changes brings a share from one revision to a later one.

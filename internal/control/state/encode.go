@@ -19,9 +19,11 @@ type encodedChannel struct {
 func (s *State) encodeItems(values map[string]Revised[any]) (items []follower.Item) {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		v := values[key]
-		topology, _ := v.Value.(*Topology)
-		recorded := topology != nil && topology.Gate().Writes(outcome.Recorded)
-		items = append(items, follower.Item{Key: key, Revision: v.Revision, Value: s.encode(v.Value), Recorded: recorded})
+		item := follower.Item{Key: key, Revision: v.Revision, Value: s.encode(v.Value)}
+		if topology, _ := v.Value.(*Topology); topology != nil {
+			item.Recorded, item.Accounted = topology.Gate().Writes(outcome.Recorded), topology.Gate().Writes(outcome.Accounted)
+		}
+		items = append(items, item)
 	}
 	return items
 }
