@@ -26,6 +26,10 @@ func (c *certsCmd) change(step func(dir string, cluster *config.Cluster) error, 
 	if err := step(cluster.Credentials, cluster); err != nil {
 		return err
 	}
+	if err := pki.CheckAuthorityLasts(cluster.Credentials); err != nil {
+		fmt.Printf("%s is written, but %v. %s\n", cluster.Credentials, err, next)
+		return nil
+	}
 	fmt.Printf("%s is up to date. %s\n", cluster.Credentials, next)
 	return nil
 }
@@ -54,7 +58,7 @@ type certsRenewCmd struct {
 
 func (c *certsRenewCmd) Run(certs *certsCmd) error {
 	renew := func(dir string, cluster *config.Cluster) error { return pki.Renew(dir, cluster, c.Names...) }
-	return certs.change(renew, "Copy each <name>.pem to its holder, Prometheus included. Nodes pick theirs up without a restart.")
+	return certs.change(renew, "Copy ca.pem and each <name>.pem to its holder, Prometheus included. Nodes pick theirs up without a restart.")
 }
 
 type certsAddCmd struct {

@@ -340,6 +340,11 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: 'A source is {{ $value | humanizeDuration }} from the clock of {{ $labels.instance }}.'
+      - alert: LockstepCallerCertificateExpiring
+        expr: min by (holder) (lockstep_control_caller_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warn}
+        annotations:
+          summary: 'The certificate of {{ $labels.holder }} ends in {{ $value | humanizeDuration }}.'
       - alert: LockstepCertificateExpiring
         expr: lockstep_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warn}

@@ -55,6 +55,9 @@ type Report struct {
 	// Lapses is what a member last said in a Receipt, for the same purpose.
 	Lapses []time.Duration `json:"lapses_ns,omitempty"`
 
+	// Expires is when its credential stops working. Encoders have no metrics, so members say it for them.
+	Expires time.Time `json:"expires,omitzero"`
+
 	// Cores is how many it may use, and Busy how many it and its children did use since the last report. Other programs on its host count in neither.
 	Cores float64 `json:"cores"`
 	Busy  float64 `json:"busy"`

@@ -23,6 +23,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
+	"lockstep/internal/transport/pki"
 )
 
 // seedFile has a new log's first entry, from the order until the log has a plan.
@@ -103,6 +104,9 @@ func PrepareFormat(path, store string) (write func() error, err error) {
 	node, err := cluster.Node("store", store)
 	if err != nil || !slices.Contains(MembersOf(cluster), store) {
 		return func() error { return nil }, err
+	}
+	if err := pki.CheckNewClusterID(cluster.Credentials); err != nil {
+		return nil, err
 	}
 	file, _, err := document.Split(text, filepath.Dir(path))
 	if err != nil {

@@ -1,6 +1,8 @@
 package controlnode
 
 import (
+	"math"
+
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/control/raftlog"
 )
@@ -29,6 +31,11 @@ func (s Status) Collect(m monitor.Samples) {
 	m.Gauge("member_troubled", "1 while this store's control member does not vote, is behind, or has trouble with its disk.", monitor.One(troubled))
 	m.Gauge("forks", "Nodes that were found to have changes which the control log has lost.", float64(forks))
 	m.Gauge("clock_step_seconds", "How far the host's clock is from this store's time, which does not follow it. 0 while they agree.", s.Time.Step.Abs().Seconds())
+	callerEnd := math.Inf(1)
+	if s.CallerEnd.Holder != "" {
+		callerEnd = float64(s.CallerEnd.At.Unix())
+	}
+	m.Gauge("caller_certificate_expiry_timestamp_seconds", "When the first credential stops working among the encoders and users that call this store.", callerEnd, "holder", s.CallerEnd.Holder)
 	unmended := 0
 	for _, shortage := range s.Mending.Shortages {
 		unmended += shortage.Channels

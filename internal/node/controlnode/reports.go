@@ -32,7 +32,7 @@ func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
 	var stalls usage.Stalls
 	calls.Go(func() { stalls.Watch(ctx) })
 	report := func() {
-		r := load.Report{Boot: boot, Cores: float64(usage.Cores), Stalled: stalls.Share(), Reads: outcome.Newest}
+		r := load.Report{Boot: boot, Cores: float64(usage.Cores), Stalled: stalls.Share(), Reads: outcome.Newest, Expires: n.creds.Expires()}
 		usedBefore, before := used, at
 		used, at = n.processorTime(), time.Now()
 		r.Busy = max(0, used-usedBefore).Seconds() / max(at.Sub(before), load.ReportEvery).Seconds()
@@ -101,6 +101,7 @@ func (m *member) serveReport(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	m.node.creds.NoteEnd(pki.Peer(r), report.Expires)
 	m.loads.Hear(pki.Peer(r).Name, report)
 	mtls.Reply(w, m.mending.receipt(pki.Peer(r).Name))
 }

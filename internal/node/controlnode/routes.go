@@ -50,6 +50,7 @@ type Status struct {
 	ImportWaits  string            `json:"import_waits,omitempty"` // why, at the member that is to make it
 	Quorum       bool              `json:"quorum,omitempty"`       // its member is in touch with one
 	Time         TimeStatus        `json:"time,omitzero"`
+	CallerEnd    pki.End           `json:"caller_end,omitzero"` // the first among the encoders and users that call it
 	Mending      Mending           `json:"mending,omitzero"`
 	Unmoved      map[string]string `json:"unmoved,omitempty"`  // at the leader: why a drained or failed node keeps channels, by node
 	Webhooks     map[string]string `json:"webhooks,omitempty"` // at the leader: why one is failing, by name
@@ -57,7 +58,7 @@ type Status struct {
 
 // Status describes the node's share, and its member if it is a store.
 func (n *Node) Status() Status {
-	s := Status{Share: n.follower.Status(), AwaitsImport: n.AwaitsImport(), Time: n.time.status()}
+	s := Status{Share: n.follower.Status(), AwaitsImport: n.AwaitsImport(), Time: n.time.status(), CallerEnd: n.creds.FirstCallerEnd()}
 	waits := n.importWaits.Load()
 	if s.AwaitsImport && waits != nil && *waits != nil {
 		s.ImportWaits = (*waits).Error()

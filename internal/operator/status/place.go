@@ -69,6 +69,7 @@ func sitePlace(site config.Site, got answers, channels []Channel, control Contro
 		}
 		node.checkWrapping(a.said.WrappingID, got)
 		node.checkUpkeep(a.said.ConfigRefusal, a.said.CertificateExpires, at)
+		node.checkCallers(a.said.Control, at)
 		// A peer that is down for everyone is reported once, as itself.
 		for _, peer := range a.said.Peers {
 			if other := got.stores[peer.Name]; !peer.Live && other != nil && other.err == nil {

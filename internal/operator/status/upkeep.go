@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockstep/internal/archive"
+	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/storenode"
 )
 
@@ -102,6 +103,12 @@ func (n *Node) checkUpkeep(configRefusal string, certificateEnds, at time.Time) 
 	}
 	if !certificateEnds.IsZero() && certificateEnds.Sub(at) < certificateNotice {
 		n.worsen(Degraded, "its certificate ends on %s", certificateEnds.UTC().Format(time.DateOnly))
+	}
+}
+
+func (n *Node) checkCallers(said *controlnode.Status, at time.Time) {
+	if said != nil && said.CallerEnd.Holder != "" && said.CallerEnd.At.Sub(at) < certificateNotice {
+		n.worsen(Degraded, "is called by %s, whose certificate ends on %s", said.CallerEnd.Holder, said.CallerEnd.At.UTC().Format(time.DateOnly))
 	}
 }
 

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -21,6 +22,9 @@ const (
 	certificateBlock = "CERTIFICATE"
 	privateKeyBlock  = "PRIVATE KEY"
 	feedSecretBlock  = "LOCKSTEP FEED SECRET V1"
+
+	// madeName begins the name of each authority that Lockstep makes.
+	madeName = "Lockstep authority "
 
 	authorityLife = 20 * 365 * 24 * time.Hour
 	// backdate lets a host whose clock is far behind accept a new certificate.
@@ -79,9 +83,9 @@ func encodeCertificates(certs []*x509.Certificate) (text []byte) {
 func (a *authority) issuer() *signer { return &a.signers[len(a.signers)-1] }
 
 func (a *authority) addSigner() error {
-	subject := pkix.Name{CommonName: "Lockstep authority " + rand.Text()[:8]}
+	subject := pkix.Name{CommonName: madeName + rand.Text()[:8]}
 	if len(a.signers) > 0 {
-		subject.SerialNumber = clusterIDOf(a.issuer().cert)
+		subject.SerialNumber = ownIDOf(a.issuer().cert)
 	}
 	s, err := certify(&x509.Certificate{
 		Subject:        subject,
@@ -95,10 +99,20 @@ func (a *authority) addSigner() error {
 
 func (a *authority) adoptSigner(path string) error {
 	own, err := decodeAuthorityFile(path)
-	if err == nil {
-		a.signers = append(a.signers, *own.issuer())
+	if err != nil {
+		return err
 	}
-	return err
+	switch next, old := own.issuer(), a.issuer(); {
+	case !haveOneKey(next.cert, old.cert):
+		a.signers = append(a.signers, *next)
+	case !areOneAuthority(next.cert, old.cert):
+		return fmt.Errorf("%s has the present authority's key under another name; ask for the name %q, or for a new key", path, old.cert.Subject)
+	case next.cert.NotAfter.Before(old.cert.NotAfter):
+		return fmt.Errorf("%s has an older certificate of the present authority, which ends on %s", path, next.cert.NotAfter.Format(time.DateOnly))
+	default:
+		*old = *next
+	}
+	return nil
 }
 
 // openAuthority reads the folder's authority, or makes one if the folder has never had any.
@@ -120,7 +134,7 @@ func openAuthority(dir string) (*authority, error) {
 	return a, a.write(dir)
 }
 
-// readAuthority also gives an operator's own authority what it lacks: a feed secret, and a ca.pem.
+// readAuthority also gives an operator's own authority what it lacks: a feed secret, and a ca.pem that has its renewals.
 func readAuthority(dir string) (*authority, error) {
 	a, err := decodeAuthorityFile(authorityFile(dir))
 	if err != nil {
@@ -133,24 +147,50 @@ func readAuthority(dir string) (*authority, error) {
 	if _, statErr := os.Stat(TrustFile(dir)); err == nil && errors.Is(statErr, fs.ErrNotExist) {
 		err = a.write(dir)
 	}
-	return a, err
+	if err != nil {
+		return nil, err
+	}
+	return a, a.renewTrust(dir)
+}
+
+// renewTrust replaces each certificate in ca.pem of which authority.pem has a renewal. All else there stays as the operator wrote it.
+func (a *authority) renewTrust(dir string) error {
+	text, err := os.ReadFile(TrustFile(dir))
+	if err != nil {
+		return err
+	}
+	trusted, err := readTrusted(dir)
+	if err != nil {
+		return err
+	}
+	renewed := false
+	for _, s := range a.signers {
+		for _, cert := range s.chain() {
+			for i, old := range trusted {
+				if areOneAuthority(cert, old) && cert.NotAfter.After(old.NotAfter) {
+					trusted[i], renewed = cert, true
+				}
+			}
+		}
+	}
+	if !renewed {
+		return nil
+	}
+	return writeTrust(dir, clusterIDIn(text), trusted)
 }
 
 // write saves the keys before ca.pem, so that no node ever trusts an authority whose key is lost.
 // Nodes trust only the signers, and not the roots above them, which may also sign for others.
 func (a *authority) write(dir string) error {
-	var public []byte
-	before, _ := os.ReadFile(TrustFile(dir)) // a new cluster has none
-	if _, id, _ := decodeTrust(before); id != "" && id != clusterIDOf(a.issuer().cert) {
-		public = []byte(clusterIDLabel + id + "\n")
-	}
+	var trusted []*x509.Certificate
 	for _, s := range a.signers {
-		public = append(public, encodeBlock(certificateBlock, s.cert.Raw)...)
+		trusted = append(trusted, s.cert)
 	}
 	if err := a.writeKeys(dir); err != nil {
 		return err
 	}
-	return disk.WriteFile(TrustFile(dir), public, 0o644)
+	before, _ := os.ReadFile(TrustFile(dir)) // a new cluster has none
+	return writeTrust(dir, cmp.Or(clusterIDIn(before), ownIDOf(a.issuer().cert)), trusted)
 }
 
 func (a *authority) writeKeys(dir string) error {

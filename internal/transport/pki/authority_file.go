@@ -32,6 +32,7 @@ func decodeAuthority(text []byte) (*authority, error) {
 	if err != nil {
 		return nil, err
 	}
+	sortByUse(certs)
 	a := new(authority)
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type == feedSecretBlock {
@@ -41,16 +42,41 @@ func decodeAuthority(text []byte) (*authority, error) {
 			if err != nil {
 				return nil, err
 			}
-			a.signers = append(a.signers, s)
+			isSame := func(other signer) bool { return other.cert == s.cert }
+			a.signers = append(slices.DeleteFunc(a.signers, isSame), s)
 		}
 	}
 	if len(a.signers) == 0 {
 		return nil, errors.New("it has no private key; it needs the authority's certificate, any certificates above that, and its key, all in PEM")
 	}
-	if issuer := a.issuer().cert; time.Now().After(issuer.NotAfter) {
+	switch issuer := a.issuer().cert; {
+	case time.Now().After(issuer.NotAfter):
 		return nil, fmt.Errorf("the certificate of %q ended on %s; put a renewed one in its place", issuer.Subject, issuer.NotAfter.Format(time.DateOnly))
+	case time.Now().Before(issuer.NotBefore):
+		return nil, fmt.Errorf("the certificate of %q is not valid until %s", issuer.Subject, issuer.NotBefore.Format(time.RFC3339))
 	}
 	return a, nil
+}
+
+// sortByUse puts first, of an authority's certificates, the one that has begun and ends last.
+func sortByUse(certs []*x509.Certificate) {
+	now := time.Now()
+	usableUntil := func(cert *x509.Certificate) time.Time {
+		if now.Before(cert.NotBefore) {
+			return time.Time{}
+		}
+		return cert.NotAfter
+	}
+	slices.SortStableFunc(certs, func(a, b *x509.Certificate) int { return usableUntil(b).Compare(usableUntil(a)) })
+}
+
+func haveOneKey(a, b *x509.Certificate) bool {
+	return bytes.Equal(a.RawSubjectPublicKeyInfo, b.RawSubjectPublicKeyInfo)
+}
+
+// areOneAuthority reports whether two certificates vouch for the same others, as a renewal does.
+func areOneAuthority(a, b *x509.Certificate) bool {
+	return haveOneKey(a, b) && bytes.Equal(a.RawSubject, b.RawSubject)
 }
 
 func signerOf(key *pem.Block, certs []*x509.Certificate) (signer, error) {

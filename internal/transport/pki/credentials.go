@@ -34,6 +34,7 @@ type Credentials struct {
 	dir, name string
 	handed    []byte                      // stands for the holder's file; see OfUser
 	plan      atomic.Pointer[config.Live] // see FollowRevocations
+	callers   callerEnds
 
 	mu      sync.Mutex
 	loaded  *material
@@ -49,6 +50,7 @@ type material struct {
 	clusterID           string
 	cert                tls.Certificate
 	chain               []*x509.Certificate // cert's
+	until               time.Time           // see Expires
 	feedKeys            map[string][]byte
 	verified            sync.Map // a validity by a certificate's bytes; only the authority can add to them
 }
@@ -93,7 +95,7 @@ func materialOf(dir, name string, nodeText []byte, previous *material) (*materia
 	if m.chain, err = parseCertificates(m.cert.Certificate); err != nil {
 		return nil, fmt.Errorf("%s: %w", NodeFile(dir, name), err)
 	}
-	err = m.verify(m.chain)
+	m.until, err = m.validUntil(m.chain)
 	if _, isUnknown := errors.AsType[x509.UnknownAuthorityError](err); isUnknown {
 		err = fmt.Errorf("%w; the first file needs every intermediate up to an authority in the second, and its last was issued by %q", err, m.chain[len(m.chain)-1].Issuer)
 	}
@@ -106,27 +108,35 @@ func materialOf(dir, name string, nodeText []byte, previous *material) (*materia
 // validity is when all the certificates of a chain are valid.
 type validity struct{ from, until time.Time }
 
-// verify checks a certificate's signature once, though it comes with each of a peer's connections. Any intermediates follow it in the chain.
 func (m *material) verify(chain []*x509.Certificate) error {
+	_, err := m.validUntil(chain)
+	return err
+}
+
+// validUntil checks a certificate's signature once, though it comes with each of a peer's connections. Any intermediates follow it in
+// the chain. It returns when the first of those ends, or the last of the trusted authorities that vouch for it.
+func (m *material) validUntil(chain []*x509.Certificate) (time.Time, error) {
 	cert := chain[0]
 	if known, ok := m.verified.Load(string(cert.Raw)); ok {
 		if v, now := known.(validity), time.Now(); now.After(v.from) && now.Before(v.until) {
-			return nil
+			return v.until, nil
 		}
 	}
 	intermediates := x509.NewCertPool()
 	for _, above := range chain[1:] {
 		intermediates.AddCert(above)
 	}
-	chains, err := cert.Verify(x509.VerifyOptions{Roots: m.roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	paths, err := cert.Verify(x509.VerifyOptions{Roots: m.roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 	if err != nil {
-		return err
+		return time.Time{}, err
 	}
-	m.verified.Store(string(cert.Raw), validity{
-		slices.MaxFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) }).NotBefore,
-		firstEnd(chains[0]),
-	})
-	return nil
+	longest := slices.MaxFunc(paths, func(a, b []*x509.Certificate) int { return firstEnd(a).Compare(firstEnd(b)) })
+	v := validity{
+		slices.MaxFunc(longest, func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) }).NotBefore,
+		firstEnd(slices.Concat(longest, chain)),
+	}
+	m.verified.Store(string(cert.Raw), v)
+	return v.until, nil
 }
 
 // current returns the newest good reading: a half-copied or wrong file never replaces a working one.
@@ -157,13 +167,6 @@ func (c *Credentials) reread() (*material, error) {
 // Identity returns who this node is.
 func (c *Credentials) Identity() Identity { return identityOf(c.current().cert.Leaf) }
 
-// Expires returns when this node's certificate stops being valid, or one of its intermediates does.
-func (c *Credentials) Expires() time.Time { return firstEnd(c.current().chain) }
-
-func firstEnd(chain []*x509.Certificate) time.Time {
-	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
-}
-
 // FeedKey returns the key that authenticates the source's frames to one site, or nil if this node
 // has none. The source holds every site's key, and an encoder only that of its own site.
 func (c *Credentials) FeedKey(site string) []byte { return c.current().feedKeys[site] }
@@ -174,7 +177,12 @@ func (c *Credentials) Verify(state tls.ConnectionState) error {
 	if len(state.PeerCertificates) == 0 {
 		return errors.New("the peer sent no certificate")
 	}
-	return cmp.Or(c.current().verify(state.PeerCertificates), c.CheckNotRevoked(PeerOf(&state)))
+	until, err := c.current().validUntil(state.PeerCertificates)
+	peer := PeerOf(&state)
+	if err = cmp.Or(err, c.CheckNotRevoked(peer)); err == nil {
+		c.NoteEnd(peer, until)
+	}
+	return err
 }
 
 // ServerTLS returns a configuration that admits only holders of this cluster's certificates.

@@ -56,7 +56,7 @@ func Issue(dir string, cluster *config.Cluster) error {
 		return err
 	}
 	for _, h := range holdersIn(dir, cluster) {
-		if m, err := readMaterial(dir, h.Name, nil); err == nil && h.fits(m.cert.Leaf) && time.Until(firstEnd(m.chain)) > renewWithin {
+		if m, err := readMaterial(dir, h.Name, nil); err == nil && h.fits(m.cert.Leaf) && time.Until(m.until) > renewWithin {
 			continue
 		}
 		if err := a.issue(dir, h); err != nil {
@@ -97,7 +97,7 @@ func Renew(dir string, cluster *config.Cluster, names ...string) error {
 
 // AddAuthority starts a rotation: ca.pem lists a second authority, which signs from now on.
 // Every node must have the new ca.pem before any gets a renewed certificate.
-// It is made here, unless own names a file that has it.
+// It is made here, unless own names a file that has it. If that is the same authority, renewed, it takes the old one's place.
 func AddAuthority(dir, own string) error {
 	a, err := readAuthority(dir)
 	if err != nil {
@@ -115,6 +115,27 @@ func AddAuthority(dir, own string) error {
 		return err
 	}
 	return a.write(dir)
+}
+
+// CheckAuthorityLasts returns an error if the folder's credentials end so soon that Issue would replace them, since new ones do too.
+func CheckAuthorityLasts(dir string) error {
+	a, err := decodeAuthorityFile(authorityFile(dir))
+	if err != nil {
+		return err
+	}
+	trusted, err := readTrusted(dir)
+	if err != nil {
+		return err
+	}
+	chain := a.issuer().chain()
+	last := chain[len(chain)-1]
+	if anchor := chainAbove(last, trusted); len(anchor) > 0 {
+		chain = append(chain, anchor[0])
+	}
+	if end := firstEnd(chain); time.Until(end) < renewWithin {
+		return fmt.Errorf("the authority ends on %s, and every certificate with it; give its successor to `lockstep certs add-authority`", end.Format(time.DateOnly))
+	}
+	return nil
 }
 
 // RetireAuthority ends a rotation: ca.pem lists only the newest authority. It refuses while that
