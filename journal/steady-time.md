@@ -25,14 +25,14 @@ The same reading also dated notices, the archiving of ended channels, stores' re
 | Its clock steps, and no member's time agrees | Goes on counting, and says so in `status`. `lockstep control confirm-time` has it follow. |
 | It restarts on the same boot | Goes on from the time in its folder, by `CLOCK_BOOTTIME`. Nothing is unknown. |
 | It is new | Takes a member's agreed time. The members of a new cluster agree with each other. |
-| Its host has booted | Takes a member's agreed time. If all have booted, only the saved time and its own uptime are *proven*. Input is placed by the host's clock, but gaps for want of input, ends and deletions go by the proven time, until a decided slot or an admin bears the clock out. |
+| Its host has booted | Takes a member's agreed time. If all have booted, only the saved time and its own uptime are *proven*. Input is placed by the host's clock, but gaps for want of input and ends go by the proven time, until a decided slot or an admin bears the clock out. Deletions [wait for the admin](bugs/boot-with-wrong-clocks-deletes-recordings.md). |
 
 While a host's clock is behind the counted time, the proven time is the host's. A cluster that began ahead and was then corrected therefore gives nothing more up early.
 
 ## What is left
 
 Two runs look alike to every node: all control members' hosts were off for an hour; and they booted at once, with clocks an hour ahead. If a source then sends, with timestamps by the same clock or with none of the day's, the first run must air it at the hosts' time.
-So the second does too, and skips that hour. That is a limit in docs/promises.md. A new cluster likewise has only its hosts' clocks.
+So the second does too, and skips that hour, though it deletes nothing early. That is a limit in docs/promises.md. A new cluster likewise has only its hosts' clocks.
 
 A virtual machine that is frozen with all its clocks looks like a step. One host follows the others, but a whole cluster in one such machine, as on a laptop, needs `confirm-time`.
 

@@ -59,7 +59,7 @@ func (d *channelWorker) interimTerms() catalog.Terms {
 		return catalog.Terms{}
 	}
 	region, _ := regionOf(d.config.Current(), d.packager)
-	present := min(catalog.At(timeline.Now().Proven()), catalog.Time(d.newest.Load()))
+	present := min(catalog.At(timeline.Certain()), catalog.Time(d.newest.Load()))
 	return record.Interim(d.grid(d.channel.Load()), region, present, *mark)
 }
 

@@ -45,9 +45,9 @@ func (p *process) compareTime() {
 
 // powerOff kills a process with its host, so that the next cannot tell how long it was away.
 func (p *process) powerOff() (undo func()) {
-	saved, restart := p.steady.Say(p.hostClocks()).Time, p.kill()
+	saved, restart := p.steady.Say(p.hostClocks()), p.kill()
 	return func() {
-		p.steady = timeline.Steady{Basis: timeline.AtLeast, Time: saved, Mono: p.now}
+		p.steady = timeline.Steady{Basis: timeline.AtLeast, Time: saved.Time, Mono: p.now, Assumed: saved.Assumed}
 		restart()
 	}
 }

@@ -61,6 +61,8 @@ type Tally struct {
 	Excused map[string]bool
 	// Idle says that every channel which has started is archived, so no slot will show the time.
 	Idle bool
+	// Assumed is how much of the leader's time may not have passed. Sources and packagers may go by the same clocks, so the Mark stays that far back.
+	Assumed time.Duration
 
 	heard map[string]Progress // by packager
 
@@ -94,7 +96,7 @@ func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (comm
 		newest = max(newest, t.agreedClock())
 	}
 	// The Mark is the earlier of the two, so that neither a clock nor a source that jumps ahead deletes anything early.
-	advance := Advance{Mark: min(At(at), newest), Latest: max(At(at), newest)}
+	advance := Advance{Mark: min(At(at.Add(-t.Assumed)), newest), Latest: max(At(at), newest)}
 	if s.Suspended {
 		advance.Mark = min(advance.Mark, s.Mark)
 	}

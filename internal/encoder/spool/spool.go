@@ -31,6 +31,9 @@ type Segment struct{ Init, Media []byte }
 
 // Spool is one encoder's folder.
 type Spool struct {
+	// Assumed is how much of the time that Work is given may not have passed. Only Work's caller may set it.
+	Assumed time.Duration
+
 	folder disk.Folder
 	free   func() (int64, error)
 

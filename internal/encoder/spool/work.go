@@ -61,7 +61,7 @@ func (s *Spool) Work(now time.Time, takedowns config.Takedowns) (more bool, err 
 func (s *Spool) review(now time.Time, takedowns config.Takedowns) (next []*entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.dropOldest(func(e *entry) bool { return now.Sub(e.savedAt) > MaxAge })
+	s.dropOldest(func(e *entry) bool { return now.Sub(e.savedAt)-s.Assumed > MaxAge })
 	for key, t := range s.tracks {
 		for _, taken := range takedowns.Of(key.Channel) {
 			if from, to := taken.From*key.PerSegment, taken.To*key.PerSegment; t.saved.Overlaps(from, to) {

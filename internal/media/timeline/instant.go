@@ -14,7 +14,7 @@ type Instant struct {
 	Unproven time.Duration
 }
 
-// Proven returns the time that has passed by every account. Whatever is given up or deleted for want of input goes by this.
+// Proven returns the time that has passed by every account. Whatever is given up for want of input goes by this. Deletions go by Certain.
 func (i Instant) Proven() time.Time { return i.Wall.Add(-i.Unproven) }
 
 var (
@@ -32,6 +32,14 @@ func Now() Instant {
 		return s.Read(Host())
 	}
 	return Host()
+}
+
+// Certain reads this process's time for deleting; see Steady.Certain.
+func Certain() time.Time {
+	if s := steady.Load(); s != nil {
+		return s.Certain(Host())
+	}
+	return Host().Wall
 }
 
 // GoBy has Now go by a Steady.

@@ -1,6 +1,10 @@
 package timeline
 
-import "time"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 const (
 	// MaxSlewed is the largest difference between a host's clock and its Steady that the latter makes up by itself.
@@ -16,7 +20,7 @@ type Basis uint8
 const (
 	// HostAlone is the host's clock at the node's start. No other node has borne it out yet.
 	HostAlone Basis = iota
-	// Agreed is a time that another node, a source or an operator has borne out.
+	// Agreed is a time that another node, a source or an operator has borne out. Part of it may be Assumed.
 	Agreed
 	// AtLeast is an agreed time from before the host was booted. Nothing says how long the host was off.
 	// A host's clock that agrees with it proves nothing, since a host with no battery starts at the time at which it stopped.
@@ -31,16 +35,20 @@ type Steady struct {
 	Basis Basis
 	Time  time.Time     // at Mono
 	Mono  time.Duration // may be negative, for a time that an earlier process has left
+	// Assumed is how much of Time was skipped after boots on the word of a source, which may go by the same wrong clocks.
+	// Only an operator, or a node that has not skipped it, can show that it has passed.
+	Assumed time.Duration
 }
 
 // Said is a node's Steady as it tells it to another.
 type Said struct {
-	Time  time.Time `json:"time"`
-	Basis Basis     `json:"basis"`
+	Time    time.Time     `json:"time"`
+	Basis   Basis         `json:"basis"`
+	Assumed time.Duration `json:"assumed_ns,omitzero"`
 }
 
 // NewSteady starts from the host's clock.
-func NewSteady(host Instant) Steady { return Steady{HostAlone, host.Wall, host.Mono} }
+func NewSteady(host Instant) Steady { return Steady{Time: host.Wall, Mono: host.Mono} }
 
 // counted returns the time that has been counted, with as much of a small step as has been made up.
 func (s Steady) counted(host Instant) time.Time {
@@ -65,11 +73,20 @@ func (s Steady) Read(host Instant) Instant {
 	return now
 }
 
+// Certain returns the proven time without what is Assumed. Whatever is deleted for its age goes by this.
+func (s Steady) Certain(host Instant) time.Time {
+	certain := s.counted(host).Add(-s.Assumed)
+	if proven := s.Read(host).Proven(); proven.Before(certain) {
+		return proven
+	}
+	return certain
+}
+
 // Step returns how far the host's clock is ahead of the counted time.
 func (s Steady) Step(host Instant) time.Duration { return host.Wall.Sub(s.counted(host)) }
 
 // Say returns what the node tells others.
-func (s Steady) Say(host Instant) Said { return Said{s.counted(host), s.Basis} }
+func (s Steady) Say(host Instant) Said { return Said{s.counted(host), s.Basis, s.Assumed} }
 
 // Hear returns the time as of now, given what any other nodes have just said. It must be called every few seconds, since a small
 // step is made up at once by as much as the time since the last call allows.
@@ -77,42 +94,60 @@ func (s Steady) Hear(host Instant, others ...Said) Steady {
 	s.Time, s.Mono = s.counted(host), host.Mono
 	references := withBasis(others, Agreed)
 	if booted := withBasis(others, AtLeast); len(references) == 0 && s.Basis == HostAlone && len(booted) > 0 {
-		return Steady{AtLeast, booted[0], host.Mono} // it knows no more than they do
+		return Steady{AtLeast, booted[0].Time, host.Mono, booted[0].Assumed} // it knows no more than they do
 	}
 	if len(references) == 0 && s.Basis == HostAlone { // the nodes of a new cluster have only each other
-		for _, t := range withBasis(others, HostAlone) {
-			if agree(t, s.Time) || agree(t, host.Wall) {
-				references = append(references, t)
+		for _, other := range withBasis(others, HostAlone) {
+			if agree(other.Time, s.Time) || agree(other.Time, host.Wall) {
+				references = append(references, other)
 			}
 		}
 	}
-	for _, t := range references {
-		sidesWithHost := s.Basis != Agreed || t.Sub(host.Wall).Abs() < t.Sub(s.Time).Abs()
-		if sidesWithHost && agree(t, host.Wall) {
-			return Steady{Agreed, host.Wall, host.Mono}
-		}
+	bearsOutHost := func(other Said) bool {
+		sidesWithHost := s.Basis != Agreed || other.Time.Sub(host.Wall).Abs() < other.Time.Sub(s.Time).Abs()
+		return sidesWithHost && agree(other.Time, host.Wall)
 	}
-	if s.Basis != Agreed && len(references) > 0 {
-		return Steady{Agreed, references[0], host.Mono}
+	switch {
+	case slices.ContainsFunc(references, bearsOutHost):
+		s = s.skipTo(host.Wall)
+	case s.Basis != Agreed && len(references) > 0:
+		s = s.skipTo(references[0].Time)
+	}
+	for _, other := range references {
+		if agree(other.Time, s.Time) {
+			s.Assumed = min(s.Assumed, other.Assumed)
+		}
 	}
 	return s
 }
 
-// Confirm takes the host's clock for right if a time from outside the cluster is within a margin of it, and reports whether it is.
+// skipTo agrees to another time, of which no more is certain than before. Of a host's clock alone, nothing is.
+func (s Steady) skipTo(t time.Time) Steady {
+	assumed := max(t.Sub(s.Time.Add(-s.Assumed)), 0)
+	if s.Basis == HostAlone {
+		assumed = math.MaxInt64
+	}
+	return Steady{Agreed, t, s.Mono, assumed}
+}
+
+// Confirm takes the host's clock for right if an operator's is within a margin of it, and reports whether it is.
 func (s Steady) Confirm(host Instant, outside time.Time, margin time.Duration) (Steady, bool) {
 	if outside.Sub(host.Wall).Abs() > margin {
 		return s, false
 	}
-	return Steady{Agreed, host.Wall, host.Mono}, true
+	return Steady{Basis: Agreed, Time: host.Wall, Mono: host.Mono}, true
+}
+
+// HearSource has a node that has booted go by its host's clock, if a source is on air within a margin of that. The time skipped is Assumed.
+func (s Steady) HearSource(host Instant, aired time.Time, margin time.Duration) Steady {
+	if s.Basis != AtLeast || aired.Sub(host.Wall).Abs() > margin {
+		return s
+	}
+	return s.Hear(host).skipTo(host.Wall)
 }
 
 func agree(a, b time.Time) bool { return a.Sub(b).Abs() <= MaxSlewed }
 
-func withBasis(all []Said, basis Basis) (times []time.Time) {
-	for _, said := range all {
-		if said.Basis == basis {
-			times = append(times, said.Time)
-		}
-	}
-	return times
+func withBasis(all []Said, basis Basis) []Said {
+	return slices.DeleteFunc(slices.Clone(all), func(said Said) bool { return said.Basis != basis })
 }

@@ -14,7 +14,9 @@ func hostAt(elapsed, off time.Duration) Instant {
 
 func TestASteadyFollowsAStepOnlyOnEvidence(t *testing.T) {
 	const hour, later = time.Hour, time.Second
-	says := func(basis Basis, off time.Duration) []Said { return []Said{{noon.Add(later + off), basis}} }
+	says := func(basis Basis, off time.Duration) []Said {
+		return []Said{{Time: noon.Add(later + off), Basis: basis}}
+	}
 	for _, c := range []struct {
 		what         string
 		basis        Basis
@@ -69,5 +71,34 @@ func TestOnlyATimeNearTheHostsConfirmsIt(t *testing.T) {
 	}
 	if next, agrees := s.Confirm(host, host.Wall.Add(-time.Second), time.Minute); !agrees || !next.Read(host).Proven().Equal(host.Wall) {
 		t.Error("a source on the host's time has not confirmed it")
+	}
+}
+
+func TestTimeThatOnlyASourceVouchesForIsNeverCertain(t *testing.T) {
+	const month = 720 * time.Hour
+	host := hostAt(time.Minute, month)
+	booted := Steady{Basis: AtLeast, Time: noon}
+	first := booted.HearSource(host, host.Wall, time.Minute)
+	said := first.Say(host)
+	for what, s := range map[string]Steady{
+		"the member that hears the source":    first,
+		"one that has booted beside it":       booted.Hear(host, said),
+		"a new node":                          NewSteady(host).Hear(host, said),
+		"a new node whose clock is right":     NewSteady(hostAt(time.Minute, 0)).Hear(hostAt(time.Minute, 0), said),
+		"a node that ran, and saw that step":  Steady{Basis: Agreed, Time: noon}.Hear(host, said),
+		"the member, once they have answered": first.Hear(host, booted.Hear(host, said).Say(host), NewSteady(host).Say(host)),
+	} {
+		if !s.Read(host).Proven().Equal(host.Wall) || !s.Certain(host).Equal(noon.Add(time.Minute)) {
+			t.Errorf("%s airs by %v, and deletes by %v", what, s.Read(host).Proven(), s.Certain(host))
+		}
+	}
+
+	again, later := Steady{Basis: AtLeast, Time: said.Time, Mono: host.Mono, Assumed: said.Assumed}, hostAt(time.Minute, 2*month)
+	if got := again.HearSource(later, later.Wall, time.Minute).Certain(later); !got.Equal(noon.Add(time.Minute)) {
+		t.Errorf("after a second boot it deletes by %v", got)
+	}
+	confirmed, _ := first.Confirm(host, host.Wall, time.Minute)
+	if got := first.Hear(host, confirmed.Say(host)).Certain(host); !got.Equal(host.Wall) {
+		t.Errorf("once an operator has confirmed another member's clock, it deletes by %v", got)
 	}
 }

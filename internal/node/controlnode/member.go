@@ -215,8 +215,14 @@ func (m *member) due(leads bool) (commands []catalog.Command) {
 	for _, p := range m.node.known().Packagers() {
 		packagers[p.Region] = append(packagers[p.Region], p.Name)
 	}
-	m.state.ReadCatalog(func(c *catalog.State) { commands = m.tally.Due(c, packagers, now) })
+	m.state.ReadCatalog(func(c *catalog.State) { commands = m.tallied(c, packagers, now) })
 	return commands
+}
+
+// tallied holds deletions to this node's own certain time, since the other members' may have moved now.
+func (m *member) tallied(c *catalog.State, packagers map[string][]string, now time.Time) []catalog.Command {
+	m.tally.Assumed = max(now.Sub(m.node.time.certain()), 0)
+	return m.tally.Due(c, packagers, now)
 }
 
 func (m *member) hear(p catalog.Progress) {

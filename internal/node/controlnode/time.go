@@ -28,9 +28,13 @@ const (
 
 	compareTimeEvery = time.Second
 	saveTimeEvery    = time.Minute
+	// askIfConfirmedEvery is for a time that is partly assumed, which it may be for months.
+	askIfConfirmedEvery = 10 * time.Second
 	// stepWorthAsking is the least step of the host's clock about which the members are asked. A smaller one is soon made up.
 	stepWorthAsking = 100 * time.Millisecond
-	maxTimeText     = 100
+	// assumedWorthTelling is the least delay of deletions that `status` tells of. It is a little under what raises an archive's alert.
+	assumedWorthTelling = 4 * time.Minute
+	maxTimeText         = 100
 )
 
 // TimeStatus is how a node's time stands to its host's clock. It is zero while they agree.
@@ -39,13 +43,16 @@ type TimeStatus struct {
 	Step time.Duration `json:"step_ns,omitzero"`
 	// Booted says that the difference may be the time for which the host was off.
 	Booted bool `json:"booted,omitzero"`
+	// Assumed is by how much deletions are held back; see timeline.Steady.
+	Assumed time.Duration `json:"assumed_ns,omitzero"`
 }
 
 // savedTime is an agreed time, and the host's monotonic time then.
 type savedTime struct {
-	Time   time.Time     `json:"time"`
-	Boot   string        `json:"boot"`
-	Uptime time.Duration `json:"uptime_ns"`
+	Time    time.Time     `json:"time"`
+	Boot    string        `json:"boot"`
+	Uptime  time.Duration `json:"uptime_ns"`
+	Assumed time.Duration `json:"assumed_ns,omitzero"`
 }
 
 // timekeeper has a node's time. It is safe for concurrent use.
@@ -55,6 +62,7 @@ type timekeeper struct {
 	path    string                // "" for a node that has no folder
 	// stoppedBy is the latest time that the node's last process can have reached.
 	stoppedBy time.Time
+	askedAt   time.Duration // when the members last were; only compareTime uses it
 
 	mu     sync.Mutex
 	steady timeline.Steady
@@ -68,7 +76,7 @@ func newTimekeeper(host func() timeline.Instant, publish func(timeline.Steady), 
 	}
 	var saved savedTime
 	text, _ := os.ReadFile(k.path) // without it, the node takes the members' time
-	isSaved := json.Unmarshal(text, &saved) == nil && !saved.Time.IsZero()
+	isSaved := json.Unmarshal(text, &saved) == nil && !saved.Time.IsZero() && saved.Assumed >= 0
 	k.stoppedBy = saved.Time.Add(saveTimeEvery + timeline.MaxSlewed)
 	k.change(func(_ timeline.Steady, host timeline.Instant) timeline.Steady {
 		boot, uptime := timeline.Boot()
@@ -76,9 +84,9 @@ func newTimekeeper(host func() timeline.Instant, publish func(timeline.Steady), 
 		case !isSaved:
 			return timeline.NewSteady(host)
 		case boot != "" && boot == saved.Boot && uptime >= saved.Uptime:
-			return timeline.Steady{Basis: timeline.Agreed, Time: saved.Time, Mono: host.Mono - (uptime - saved.Uptime)}.Hear(host)
+			return timeline.Steady{Basis: timeline.Agreed, Time: saved.Time, Mono: host.Mono - (uptime - saved.Uptime), Assumed: saved.Assumed}.Hear(host)
 		}
-		return timeline.Steady{Basis: timeline.AtLeast, Time: saved.Time, Mono: host.Mono}
+		return timeline.Steady{Basis: timeline.AtLeast, Time: saved.Time, Mono: host.Mono, Assumed: saved.Assumed}
 	})
 	return k
 }
@@ -103,12 +111,20 @@ func (k *timekeeper) now() timeline.Instant {
 	return steady.Read(host)
 }
 
-func (k *timekeeper) status() TimeStatus {
+func (k *timekeeper) certain() time.Time {
+	steady, host := k.read()
+	return steady.Certain(host)
+}
+
+func (k *timekeeper) status() (status TimeStatus) {
 	steady, host := k.read()
 	if step := steady.Step(host); step.Abs() > timeline.MaxSlewed {
-		return TimeStatus{step, steady.Basis == timeline.AtLeast}
+		status.Step, status.Booted = step, steady.Basis == timeline.AtLeast
 	}
-	return TimeStatus{}
+	if steady.Assumed > assumedWorthTelling {
+		status.Assumed = steady.Assumed
+	}
+	return status
 }
 
 // confirm is Steady.Confirm.
@@ -122,8 +138,10 @@ func (k *timekeeper) confirm(outside time.Time, margin time.Duration) (agrees bo
 
 // hearAired takes the end of a slot that has media. One that may be from before the boot shows nothing, and nor does a gap.
 func (k *timekeeper) hearAired(end time.Time, maxSkew time.Duration) {
-	if steady, _ := k.read(); steady.Basis == timeline.AtLeast && end.After(k.stoppedBy) {
-		k.confirm(end, maxSkew)
+	if end.After(k.stoppedBy) {
+		k.change(func(s timeline.Steady, host timeline.Instant) timeline.Steady {
+			return s.HearSource(host, end, maxSkew)
+		})
 	}
 }
 
@@ -133,18 +151,19 @@ func (k *timekeeper) keepSaving(ctx context.Context) {
 	timeline.Every(ctx, choresEvery, func() {
 		steady, host := k.read()
 		now := steady.Read(host).Wall
-		isFresh := last.Basis == timeline.Agreed && host.Mono-last.Mono < saveTimeEvery && now.Sub(last.Read(host).Wall).Abs() < time.Second
+		hasMoved := now.Sub(last.Read(host).Wall).Abs() >= time.Second || last.Assumed != steady.Assumed
+		isFresh := last.Basis == timeline.Agreed && host.Mono-last.Mono < saveTimeEvery && !hasMoved
 		if k.path == "" || steady.Basis != timeline.Agreed || isFresh {
 			return
 		}
-		saved := savedTime{Time: now}
+		saved := savedTime{Time: now, Assumed: steady.Assumed}
 		saved.Boot, saved.Uptime = timeline.Boot()
 		text, _ := json.Marshal(saved)
 		if errors.Is(disk.WriteFile(k.path, text, 0o600), fs.ErrNotExist) {
 			return // an encoder has yet to make its folder
 		}
 		// After any other failure an older time is as safe, and the folder's other writers report it.
-		last = timeline.Steady{Basis: timeline.Agreed, Time: now, Mono: host.Mono}
+		last = timeline.Steady{Basis: timeline.Agreed, Time: now, Mono: host.Mono, Assumed: steady.Assumed}
 	})
 }
 
@@ -166,8 +185,9 @@ func (n *Node) keepTime(ctx context.Context) {
 func (n *Node) compareTime(ctx context.Context) {
 	var said []timeline.Said
 	steady, asked := n.time.read()
-	if steady.Basis != timeline.Agreed || steady.Step(asked).Abs() > stepWorthAsking {
-		said = n.askTimes(ctx, asked.Wall)
+	mayBeConfirmed := steady.Assumed > 0 && asked.Mono-n.time.askedAt >= askIfConfirmedEvery
+	if steady.Basis != timeline.Agreed || steady.Step(asked).Abs() > stepWorthAsking || mayBeConfirmed {
+		said, n.time.askedAt = n.askTimes(ctx, asked.Wall), asked.Mono
 	}
 	n.time.change(func(s timeline.Steady, host timeline.Instant) timeline.Steady {
 		for i := range said {
@@ -177,7 +197,7 @@ func (n *Node) compareTime(ctx context.Context) {
 	})
 }
 
-// askTimes returns what the other members say. It stops at the first that bears out the host's clock.
+// askTimes returns what the other members say. It stops at the first that proves the host's clock.
 func (n *Node) askTimes(ctx context.Context, host time.Time) (all []timeline.Said) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -192,7 +212,7 @@ func (n *Node) askTimes(ctx context.Context, host time.Time) (all []timeline.Sai
 			mu.Lock()
 			defer mu.Unlock()
 			all = append(all, said)
-			if said.Basis == timeline.Agreed && said.Time.Sub(host).Abs() <= timeline.MaxSlewed {
+			if said.Basis == timeline.Agreed && said.Assumed == 0 && said.Time.Sub(host).Abs() <= timeline.MaxSlewed {
 				cancel()
 			}
 		})

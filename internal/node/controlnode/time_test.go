@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/control/catalog"
 	"lockstep/internal/media/timeline"
 )
 
@@ -19,18 +20,23 @@ func hostAhead(by time.Duration) func() timeline.Instant {
 	}
 }
 
+func saveOnce(t *testing.T, k *timekeeper) {
+	_ = os.Remove(k.path) // there may be none
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer cancel()
+		for _, err := os.Stat(k.path); err != nil; _, err = os.Stat(k.path) {
+			time.Sleep(choresEvery / 10)
+		}
+	}()
+	k.keepSaving(ctx)
+}
+
 func TestANodeThatRestartsUnderAWrongClockKeepsItsTime(t *testing.T) {
 	dir := t.TempDir()
 	first := newTimekeeper(timeline.Host, nil, dir)
 	first.confirm(time.Now(), time.Minute)
-	ctx, cancel := context.WithCancel(t.Context())
-	go func() {
-		defer cancel()
-		for _, err := os.Stat(first.path); err != nil; _, err = os.Stat(first.path) {
-			time.Sleep(choresEvery / 10)
-		}
-	}()
-	first.keepSaving(ctx)
+	saveOnce(t, first)
 
 	next := newTimekeeper(hostAhead(720*time.Hour), nil, dir)
 	if off := time.Since(next.now().Proven()); off.Abs() > time.Minute || next.status().Step < 719*time.Hour {
@@ -64,8 +70,30 @@ func TestAfterABootOnlyInputProvesTheTimeForWhichTheHostWasOff(t *testing.T) {
 		t.Errorf("with no input its time is %+v", now)
 	}
 	k.hearAired(time.Now().Add(-time.Second), 2*time.Minute)
-	if now := k.now(); time.Since(now.Proven()) > time.Minute || k.status() != (TimeStatus{}) {
+	if now := k.now(); time.Since(now.Proven()) > time.Minute || k.status().Step != 0 || k.status().Booted {
 		t.Errorf("with a channel on air its time is %+v", now)
+	}
+}
+
+func TestMembersThatBootWithWrongClocksDeleteNothingEarly(t *testing.T) {
+	const month = 720 * time.Hour
+	host := hostAhead(month)
+	k := booted(t, host, time.Now())
+	k.hearAired(host().Wall, 2*time.Minute)
+	saveOnce(t, k)
+	k = newTimekeeper(host, nil, filepath.Dir(k.path))
+	markAhead := func() time.Duration {
+		m := &member{node: &Node{time: k}}
+		m.tally.Hear(catalog.Progress{Region: "north", Packager: "n", Newest: catalog.At(host().Wall)})
+		due := m.tallied(new(catalog.State), map[string][]string{"north": {"n"}}, k.now().Proven())
+		return time.Until(due[0].Advance.Mark.UTC()).Round(time.Hour)
+	}
+	if ahead := markAhead(); ahead != 0 || k.status().Assumed.Round(time.Hour) != month {
+		t.Errorf("the mark for deleting is %v ahead, and the node reports %+v", ahead, k.status())
+	}
+	k.confirm(host().Wall, timeline.MaxSlewed)
+	if ahead := markAhead(); ahead != month || k.status() != (TimeStatus{}) {
+		t.Errorf("once an admin has confirmed the clock, the mark is %v ahead, and the node reports %+v", ahead, k.status())
 	}
 }
 

@@ -64,7 +64,9 @@ func startSpool(ctx context.Context, data string, live *config.Live, log *slog.L
 	complaints := monitor.NewComplaints(log)
 	work := func() {
 		for more := true; more; {
-			if more, err = s.Work(timeline.Now().Proven(), live.Takedowns()); err != nil {
+			now := timeline.Now().Proven()
+			s.Assumed = max(now.Sub(timeline.Certain()), 0)
+			if more, err = s.Work(now, live.Takedowns()); err != nil {
 				complaints.Add(onlyInMemory, "folder", path, "cause", err)
 				return
 			}

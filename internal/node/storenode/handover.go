@@ -82,7 +82,7 @@ func (n *node) sendHandover(ctx context.Context, h handover) error {
 // keepHandingOver repeats the handovers whose first tries have failed, or were before the store's start.
 func (n *node) keepHandingOver(ctx context.Context) {
 	timeline.Every(ctx, policy.ReleaseEvery, func() {
-		n.outbox.repeat(timeline.Now().Proven().Add(-n.lineup.Load().cluster.Retention), func(h handover) error {
+		n.outbox.repeat(timeline.Certain().Add(-n.lineup.Load().cluster.Retention), func(h handover) error {
 			ctx, cancel := context.WithTimeout(ctx, policy.ReplyTimeout)
 			defer cancel()
 			return n.sendHandover(ctx, h)

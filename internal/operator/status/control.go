@@ -96,6 +96,8 @@ func (n *Node) checkControl(said *controlnode.Status, control Control) {
 		n.worsen(Degraded, "cannot tell how long its host was off, so channels with no input wait; if the clocks are right, run `lockstep control confirm-time`")
 	case said.Time.Step != 0:
 		n.worsen(Degraded, "does not follow its host's clock, which is off by %v; set that right, or if it is, run `lockstep control confirm-time`", said.Time.Step.Round(time.Second))
+	case said.Time.Assumed != 0 && said.IsMember():
+		n.worsen(Degraded, "keeps recordings %v longer, since nothing proves that its host was off for so long; if the clocks are right, run `lockstep control confirm-time`", said.Time.Assumed.Round(time.Minute))
 	case said.MemberTrouble() != "":
 		n.worsen(Degraded, "its control member takes no part: %s", said.Member.Trouble)
 	case control.Voting == nil:
