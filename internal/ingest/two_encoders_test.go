@@ -13,6 +13,7 @@ import (
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/test/openbug"
 )
 
 var encoderSeeds = flag.Uint64("encoder-seeds", 200, "how many histories of two encoders to try")
@@ -23,6 +24,8 @@ type outsider struct {
 	tuning      int
 	hasMet      [2]bool // it has sent that store an init segment
 	requests    []request
+	// isBalanced lets a balancer part its init segment from its media even while the stores are cut apart.
+	isBalanced bool
 }
 
 type request struct {
@@ -73,9 +76,9 @@ func (o *outsider) send(random *rand.Rand, site [2]*rig, at int) (sent request, 
 			media = join(init, media)
 		case 1:
 			to.put(video, init)
-		default: // a balancer sends it to the other store, and no cut falls between it and its media
+		default: // a balancer sends it to the other store
 			other := site[1-at]
-			if other.run, other.from = to.run, to.from; o.run == "" || !other.siblingInReach {
+			if other.run, other.from = to.run, to.from; o.run == "" || !other.siblingInReach && !o.isBalanced {
 				other = to
 			}
 			other.put(video, init)
@@ -94,14 +97,24 @@ func (o *outsider) send(random *rand.Rand, site [2]*rig, at int) (sent request, 
 // Two encoders send five slots to either store of a site that is moving the channel, while the stores restart and are cut off from each other.
 func TestEachCopyHasOneEncodersPicturesAndInitSegmentAndNoConfirmedSlotIsLost(t *testing.T) {
 	for seed := range *encoderSeeds {
-		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playTwoEncoders(t, rand.New(rand.NewPCG(seed, 0))) })
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playTwoEncoders(t, rand.New(rand.NewPCG(seed, 0)), false, t, t) })
 	}
 }
 
-func playTwoEncoders(t *testing.T, random *rand.Rand) {
+func TestThatHoldsThoughACutPartsAnInitSegmentFromItsMedia(t *testing.T) {
+	misread := openbug.Expect(t, "cut-off-store-keeps-an-old-init", "under another init segment")
+	lost := openbug.Expect(t, "cut-off-store-keeps-an-old-init", "no copy was made")
+	for seed := range *encoderSeeds {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playTwoEncoders(t, rand.New(rand.NewPCG(seed, 0)), true, misread, lost) })
+	}
+}
+
+// playTwoEncoders reports a copy under the wrong init segment to misread, and a confirmed slot with no copy to lost.
+func playTwoEncoders(t *testing.T, random *rand.Rand, isBalanced bool, misread, lost testing.TB) {
 	old, owner := newSite(t)
 	old.movesAt, old.own, owner.own = timeline.Slot(16+random.IntN(6)), [2][]byte{}, [2][]byte{}
 	site, encoders := [2]*rig{old, owner}, []*outsider{newOutsider(random, "A"), newOutsider(random, "B")}
+	encoders[0].isBalanced, encoders[1].isBalanced = isBalanced, isBalanced
 	type share struct {
 		letter string
 		store  int
@@ -137,13 +150,13 @@ func playTwoEncoders(t *testing.T, random *rand.Rand) {
 	for _, c := range copies {
 		for _, maker := range strings.Fields(old.makers(c)) { // which fails a change of maker within a group of pictures
 			if want, _ := cmaf.Canonical(tuned(int(maker[1]-'0')), 30000, 0); !bytes.Equal(c.init, want) {
-				t.Errorf("slot %d has frames of %s under another init segment", c.Slot, maker[:2])
+				misread.Errorf("slot %d has frames of %s under another init segment", c.Slot, maker[:2])
 			}
 		}
 	}
 	for s, frames := range confirmed {
 		if frames == old.ch.Tracks[video].Grid.Frames(s.slot) && !slices.ContainsFunc(copies, func(c saved) bool { return c.Slot == s.slot }) {
-			t.Errorf("every frame of %+v was confirmed, and no copy was made", s)
+			lost.Errorf("every frame of %+v was confirmed, and no copy was made", s)
 		}
 	}
 	old.shown()

@@ -1,4 +1,4 @@
-# A run that turns to a store which missed its new init segment is read under the old one
+# A run that turns to a store which missed its new init segment is read under the old one (open)
 
 **Found by** a model, in reading what [an earlier fix](run-unknown-at-another-store.md) left, and shown in a test. It was not run on real processes.
 
@@ -9,7 +9,7 @@ This [ends with the cut](old-init-outlasts-a-cut.md), unless one of the stores h
 
 **Fix.** A store that has missed any of a run's frames [asks the site's other stores](../refusing-at-ingest.md), and answers 412 if one does not answer.
 
-**The limit that stays.** The encoder sends an init segment to one store and the media after it to the other, and changes its init segment while they are cut apart. The store then misses no frame.
+**What stays open.** The encoder sends an init segment to one store and the media after it to the other, and changes its init segment while they are cut apart. The store then misses no frame.
 It hears the same as if its sibling were dead and nothing had changed, and to refuse that would take a site off air whenever a former store is down.
 
 **A second reading,** by a model that did not write the fix. The limit holds during the cut: the store that gets the new init segment has a twin too, in which its sibling is dead and the media follows there.
@@ -24,4 +24,6 @@ A former store does not ask for its release while it owes the present one a hand
 **What stays.** A store that was replaced as dead may only be cut off, and may have confirmed a new init segment. No node can tell, so its silence means 412 until an operator releases it. The same holds for a next store whose turn may have come.
 Until the version gate opens no release is recorded, so every store must answer.
 
-**Tests.** `TestARunThatSendsItsInitSegmentOnceOutlastsAReleasedStore`, `TestOnlyAReleasedStoreOrOneWhoseSlotsAreFarAheadNeedNotAnswer`, `TestAStoreThatHasMissedARunsSlotsRefusesItUntilItSendsItsInitSegment` and `TestAnInitSegmentIsToldAfterALongCutAndARestart`.
+**Why it is a bug and no limit.** A refusal is safe in both runs, and costs only that site's uploads. The model of two encoders had been narrowed to leave this out. With the cut allowed again, 4 of 200 histories misread a copy, and 2 confirm a slot and make no copy of it.
+
+**Tests.** `TestThatHoldsThoughACutPartsAnInitSegmentFromItsMedia` is marked. The fixes have `TestARunThatSendsItsInitSegmentOnceOutlastsAReleasedStore`, `TestOnlyAReleasedStoreOrOneWhoseSlotsAreFarAheadNeedNotAnswer`, `TestAStoreThatHasMissedARunsSlotsRefusesItUntilItSendsItsInitSegment` and `TestAnInitSegmentIsToldAfterALongCutAndARestart`.

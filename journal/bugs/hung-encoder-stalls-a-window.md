@@ -1,4 +1,4 @@
-# With one encoder hung and another site down, a short restart of the third encoder stalls live for a window
+# With one encoder hung and another site down, a short restart of the third encoder stalls live for a window (open)
 
 **Found by** a model-run record of clients' requests, in 5 of 5 runs. The third encoder was away for 7 s, and lag reached 18.5 s. `start=` playlists waited until the hung encoder returned. Nothing was lost.
 
@@ -48,6 +48,6 @@ In the simulator, the silent encoder returned 30 s after the third. No slot was 
 - A short window is safe because all the slots before it are already skipped. Here one could be decided with no mark while the start is being voted on, and a region might list what the short window then drops.
   About 600 runs that varied the backlog's moment did not show that, but only timing prevents it. A store that votes for such a start would have to refuse unmarked votes below it, so it also needs the version gate.
 
-**Closed** by [one key for silence](../silent-encoders.md), which replaces all that is said above of connections and addresses. By default a hung encoder holds nothing up. With `wait_for_encoder` the stall is a stated bound: a window, after the 3.5 s that a returning encoder has to send what it kept.
+**Narrowed** by [one key for silence](../silent-encoders.md), which replaces all that is said above of connections and addresses. By default a hung encoder holds nothing up. With `wait_for_encoder` the stall stays: a window, after the 3.5 s that a returning encoder has to send what it kept. The test was given those 3.5 s, and now shows them under a mark.
 
 **Tests.** `TestAHungEncoderHoldsUpNoLiveSlotOnceAPunctualOneIsBack` and `TestAHungEncoderHoldsLiveUpForNoLongerThanAWindow`.

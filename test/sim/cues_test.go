@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -213,12 +212,6 @@ func TestABreakThatAnOperatorFiresIsListed(t *testing.T) {
 
 // Every store is down while cues come. The one site that has heard them is the last to return, when live slots are being decided.
 func TestABreakWhoseCueComesWithABacklogStartsAndEndsOnce(t *testing.T) {
-	var raced atomic.Uint64 // seeds in which the cue reached the stores as they voted
-	t.Cleanup(func() {
-		if t.Logf("%d seeds of %d have slots that disagree", raced.Load(), *cueSeeds); raced.Load() > 1+*cueSeeds/50 {
-			t.Error("that is too many")
-		}
-	})
 	playCues(t, func(w *world) {
 		w.perform(scene{"cues in a backlog", []setting{dutiful}, func(w *world) {
 			ch, hearer := w.channels[0], w.anySite()
@@ -238,10 +231,8 @@ func TestABreakWhoseCueComesWithABacklogStartsAndEndsOnce(t *testing.T) {
 			w.during(40*time.Second, each([]*storeNode{w.storeAt(others[0]), w.storeAt(others[1])}, (*storeNode).kill))
 			w.during(w.dice.between(0, 3*time.Second), restart)
 			w.runFor(time.Minute)
-			if flaws := w.flawsInBreaks(); len(flaws) > 2 { // one wrong slot disagrees with both its neighbours
+			if flaws := w.flawsInBreaks(); len(flaws) > 0 {
 				w.failf("broken break", "%q", flaws)
-			} else if len(flaws) > 0 {
-				raced.Add(1)
 			}
 			w.demandPairedTags()
 		}}, w.drawCluster())

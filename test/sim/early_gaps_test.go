@@ -8,6 +8,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/policy"
+	"lockstep/test/openbug"
 )
 
 // Each run here looks, for a while, like one in which some media will never come. It does come, within the time
@@ -122,9 +123,12 @@ func TestAHungEncoderHoldsLiveUpForNoLongerThanAWindow(t *testing.T) {
 				w.during(15*time.Second, nothing)
 				w.sites[1].encoder.pause()
 				w.during(away, w.sites[2].encoder.kill())
-				w.runFor(time.Duration(w.cluster.Window-2)*w.segment() + policy.Comeback) // at first the third may yet send what it kept
-				lag := w.worstLagIn(time.Minute)
-				if lag > w.segment() {
+				w.runFor(time.Duration(w.cluster.Window-2) * w.segment())
+				bug := openbug.Expect(t, "hung-encoder-stalls-a-window", "after a window")
+				if lag := w.worstLagIn(policy.Comeback); lag > w.segment() { // at first the third may yet send what it kept
+					bug.Errorf("after a window, live trails by %v", lag)
+				}
+				if lag := w.worstLagIn(time.Minute); lag > w.segment() {
 					t.Errorf("live still trails by %v", lag)
 				}
 			})

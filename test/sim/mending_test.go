@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"lockstep/test/openbug"
 )
 
 var mendingSeeds = flag.Uint64("mending-seeds", 32, "how many seeds play a cluster that mends itself, from -first on; 1 prints every event")
@@ -37,23 +39,29 @@ func TestMendingKeepsEveryPromise(t *testing.T) {
 }
 
 func TestASlowOrSickStoreIsLeftWithNoGapWhileASiteIsAway(t *testing.T) {
+	bug := openbug.Expect(t, "sick-store-is-left-late", "not mended")
 	for _, c := range []struct {
 		longestSync, within time.Duration
 		seeds               uint64
+		isOpenBug           bool
 	}{
-		{0, 2 * votersWithin, *mendingSeeds / 8},
-		{time.Second, 4 * votersWithin, *mendingSeeds / 16}, // half of its writes are quick enough, so it takes longer to be found sick
-		{2 * time.Second, 2 * votersWithin, *mendingSeeds / 8},
-		{4 * time.Second, 3 * votersWithin, *mendingSeeds / 2}, // the move itself needs a few of its writes
+		{0, 2 * votersWithin, *mendingSeeds / 8, false},
+		{time.Second, 2 * votersWithin, *mendingSeeds / 16, true}, // half of its writes are quick enough, so it takes longer to be found sick
+		{time.Second, 4 * votersWithin, *mendingSeeds / 16, false},
+		{2 * time.Second, 2 * votersWithin, *mendingSeeds / 8, false},
+		{4 * time.Second, 2 * votersWithin, *mendingSeeds / 2, true}, // the move itself needs a few of its writes
+		{4 * time.Second, 3 * votersWithin, *mendingSeeds / 2, false},
 	} {
 		for seed := *first; seed < *first+max(c.seeds, 1); seed++ {
-			t.Run(fmt.Sprint(c.longestSync, "/", seed), func(t *testing.T) {
+			t.Run(fmt.Sprint(c.longestSync, "/", c.within, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				var trace io.Writer
 				if *mendingSeeds == 1 {
 					trace = os.Stdout
 				}
-				if r := RunMendingWithTwoSites(seed, c.longestSync, c.within, trace); r.Violation != nil {
+				if r := RunMendingWithTwoSites(seed, c.longestSync, c.within, trace); r.Violation != nil && c.isOpenBug {
+					bug.Error(r.Violation)
+				} else if r.Violation != nil {
 					t.Error(r.Violation)
 				}
 			})
