@@ -63,6 +63,18 @@ func TestASlotThatHasLongBeenAGapIsRefusedAndAStreamGoesOn(t *testing.T) {
 	r.expect("dropped 16: time, refused 16, complete 17")
 }
 
+func TestAnOldBacklogMayBeginWithWhatWasPublished(t *testing.T) {
+	r := newRig(t, true)
+	r.publishedBelow = 17
+	if _, err := r.upload(video, 100, frames(960, 1019)); !errors.Is(err, store.ErrOutOfTime) {
+		t.Errorf("a published segment alone: %v", err)
+	}
+	if _, err := r.upload(video, 100, join(frames(960, 1019), frames(1019, 1079))); err != nil {
+		t.Errorf("with a gap after it: %v", err)
+	}
+	r.expect("complete 17")
+}
+
 func TestASegmentThatKeepsFailingIsNotWaitedFor(t *testing.T) {
 	const bad = 17
 	start, rest := frames(1019, 1039), frames(1039, 1079)

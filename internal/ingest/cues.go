@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"lockstep/internal/media/cmaf"
@@ -89,15 +88,13 @@ func (u *Upload) segmentStart(ticks int64) int64 {
 	return ticks
 }
 
-// EventTrack is what the uploads to a channel's event track share. The zero EventTrack is ready.
-type EventTrack struct{ init atomic.Pointer[cmaf.Init] }
-
 // EventUpload is one request to an event track. The track is never published and nothing waits for it: only
 // its SCTE-35 is kept. Bare emsg boxes of version 1, which need no init segment, are taken too.
 type EventUpload struct {
 	host    Host
 	channel *config.Channel
-	track   *EventTrack
+	tracks  *EventTracks
+	name    EventName
 	body    body
 
 	init    *cmaf.Init
@@ -109,8 +106,8 @@ type EventUpload struct {
 }
 
 // NewEventUpload begins a request. failed is told of each cue that is bad, or that the store does not take. The upload goes on.
-func NewEventUpload(host Host, ch *config.Channel, track *EventTrack, failed func(error)) *EventUpload {
-	u := &EventUpload{host: host, channel: ch, track: track, failed: failed}
+func NewEventUpload(host Host, ch *config.Channel, tracks *EventTracks, name EventName, failed func(error)) *EventUpload {
+	u := &EventUpload{host: host, channel: ch, tracks: tracks, name: name, failed: failed}
 	u.body.to = u
 	return u
 }
@@ -132,7 +129,7 @@ func (u *EventUpload) initSegment(segment []byte) error {
 		return refuse(ErrBroken, "%w", err)
 	}
 	u.init = &in
-	u.track.init.Store(u.init)
+	u.tracks.put(u.name, u.init)
 	return nil
 }
 
@@ -144,7 +141,7 @@ func (u *EventUpload) event(emsg []byte) {
 }
 
 func (u *EventUpload) fragment(moof []byte) (f cmaf.Fragment, err error) {
-	if u.init = cmp.Or(u.init, u.track.init.Load()); u.init == nil {
+	if u.init = cmp.Or(u.init, u.tracks.initFor(u.name)); u.init == nil {
 		return f, refuse(ErrInit, "this store has none for the event track; send it, and then this segment again")
 	}
 	u.samples, u.fragments = nil, u.fragments+1

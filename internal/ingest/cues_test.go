@@ -35,8 +35,12 @@ func eventFragment(second int64, samples ...[]byte) []byte {
 	return join(cmaf.AppendChunkHeader(nil, chunk), join(samples...))
 }
 
-func (r *rig) putEvents(track *EventTrack, body []byte) (failed error) {
-	u := NewEventUpload(r, r.ch, track, func(err error) { failed = err })
+func (r *rig) putEvents(tracks *EventTracks, body []byte) error {
+	return r.putEventsAt(tracks, "scte.cmfm", body)
+}
+
+func (r *rig) putEventsAt(tracks *EventTracks, path string, body []byte) (failed error) {
+	u := NewEventUpload(r, r.ch, tracks, EventName{Path: path}, func(err error) { failed = err })
 	for p := range slices.Chunk(body, 7) {
 		if err := u.Write(p); err != nil {
 			return err
@@ -59,7 +63,7 @@ func TestAnEventTrackBringsCues(t *testing.T) {
 		"emsg, beside another's":  join(box("emsg", words(0), []byte("urn:other\x00\x00"), words(1, 0, 0, 0)), absoluteEvent(32500, splice)),
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, track := newRig(t, true), new(EventTrack)
+			r, track := newRig(t, true), new(EventTracks)
 			r.ch.Offset = timeline.NewRatio(100, 1)
 			if err := r.putEvents(track, eventFragment(32, idle)); !errors.Is(err, ErrInit) {
 				t.Errorf("before the init segment: %v", err)
@@ -72,10 +76,29 @@ func TestAnEventTrackBringsCues(t *testing.T) {
 	}
 }
 
+func TestAnotherEventTrackCostsNoCue(t *testing.T) {
+	inMilliseconds := bytes.Replace(cmaf.TextInit(cmaf.WebVTT, 1000), []byte("text"), []byte("meta"), 1)
+	for _, paths := range [][3]string{ // the cues' init segment, the other's, and the cue
+		{"Streams(scte.cmfm)", "Streams(id3.cmfm)", "Streams(scte.cmfm)"},
+		{"init-scte.cmfm", "init-id3.cmfm", "scte-16.cmfm"},
+		{"1/init.cmfm", "2/init.cmfm", "1/2.cmfm"},
+	} {
+		r, tracks := newRig(t, true), new(EventTracks)
+		r.ch.Offset = timeline.NewRatio(100, 1)
+		cue := eventFragment(32, box("emeb"), box("emib", words(0, 0, -1, -24000, 6*48000, 7), scheme, splice))
+		for i, body := range [][]byte{eventInit, inMilliseconds, cue} {
+			if err := r.putEventsAt(tracks, paths[i], body); err != nil {
+				t.Fatalf("%s: %v", paths[i], err)
+			}
+		}
+		r.expectSplice(132500*time.Millisecond, 133*time.Second)
+	}
+}
+
 func TestABadCueDoesNotEndAnEventStream(t *testing.T) {
 	r := newRig(t, true)
 	body := join(eventInit, eventFragment(31, absoluteEvent(1, splice[1:]), []byte("junk")), eventFragment(33, relativeEvent(250)))
-	if err := r.putEvents(new(EventTrack), body); !errors.Is(err, ErrBroken) {
+	if err := r.putEvents(new(EventTracks), body); !errors.Is(err, ErrBroken) {
 		t.Errorf("the bad cues got %v", err)
 	}
 	r.expectSplice(33250*time.Millisecond, 33*time.Second)
@@ -99,7 +122,7 @@ func FuzzEventTrack(f *testing.F) {
 	f.Add(absoluteEvent(1, splice))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		r := newRig(t, true)
-		_ = r.putEvents(new(EventTrack), body)
+		_ = r.putEvents(new(EventTracks), body)
 		for _, s := range r.signals {
 			if _, err := scte35.Parse([]byte(s.Section)); err != nil {
 				t.Errorf("a bad section reached the store: %v", err)

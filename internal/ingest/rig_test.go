@@ -151,6 +151,7 @@ type rig struct {
 	published      []byte        // the init segment of every slot's format
 	horizon        timeline.Slot // if not 0, the first slot that is too far ahead
 	movesAt        timeline.Slot // if not 0, the first slot that another store takes
+	publishedBelow timeline.Slot // earlier slots are old, and no gaps
 	gapsBelow      timeline.Slot // the first slot that is not too late
 	lateBelow      timeline.Slot // earlier slots are gaps whose copies the store takes
 	events         []string
@@ -324,6 +325,9 @@ func (r *rig) Signal(_ *config.Channel, s cue.Signal, _ timeline.Instant) error 
 func (r *rig) IsGap(ref store.Ref) bool { return ref.Slot < r.lateBelow }
 
 func (r *rig) Begin(ref store.Ref, _ timeline.Instant) (bool, error) {
+	if ref.Slot < r.publishedBelow {
+		return false, store.ErrNotNeeded
+	}
 	if ref.Slot < r.gapsBelow {
 		return false, store.ErrTooLate
 	}

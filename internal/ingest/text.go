@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lockstep/internal/media/cmaf"
@@ -17,7 +18,7 @@ import (
 const (
 	// MaxText is the most bytes of subtitles in one fragment, and in one slot.
 	MaxText = 256 << 10
-	// maxTextSlots is how many of a fragment's slots are kept: its last. One blank sample may last for days.
+	// maxTextSlots is how many of a fragment's segments are kept: its last. One blank sample may last for days.
 	// So many segments are also held until their time.
 	maxTextSlots = 32
 	// textSlack is how near a slot's edge counts as on it. Encoders cut text with the pictures, whose
@@ -119,7 +120,12 @@ func (u *Upload) cutText(end int64) error {
 		open = new(textSlots) // each request is one whole slot
 	}
 	start := u.samples[0].DecodeTime
-	for n := max(start/length, end/length-maxTextSlots, 0); g.Name(n) < end; n++ {
+	first := max(start/length, end/length-u.Channel.Slots(maxTextSlots), 0)
+	isLeftOut := func(s cmaf.Sample) bool { return s.DecodeTime+slack < g.Name(first) && u.subtitles().HasWords(s.Data) }
+	if first > 0 && slices.ContainsFunc(u.samples, isLeftOut) {
+		u.drop(u.ref(first-1), refuse(ErrTooLarge, "only the last %d segments of a fragment of subtitles are kept, and this one has words before those; send shorter fragments", maxTextSlots))
+	}
+	for n := first; g.Name(n) < end; n++ {
 		from, to := max(start, g.Name(n)), min(end, g.Name(n+1))
 		u.recallText(n)
 		if isSliver := from >= g.Name(n+1)-slack; isSliver && !open.awaits(n) {
@@ -156,7 +162,7 @@ func (u *Upload) keepText(t *textSlot) error {
 	a := &assembly{ref: ref, track: u.config, run: u.Run, encoding: u.encoding, incarnation: u.incarnation, doubted: u.doubted, limit: CopyLimit(ref)}
 	var keep bool
 	err := u.incarnation.Do(func(s Store, now timeline.Instant) (err error) { keep, err = u.beginText(s, t, now); return err })
-	switch a.draft, err = u.divert(ref, err); {
+	switch a.draft, err = u.divert(ref, u.passOver(ref, err)); {
 	case a.draft != nil:
 		a.passed = true
 	case err == nil && keep:

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/subtitle"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
@@ -56,6 +57,21 @@ func TestSubtitlesAreTheSameBytesHoweverTheyAreCut(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestALongFragmentOfSubtitlesKeepsItsSegmentsOrSaysSo(t *testing.T) {
+	r, _ := textRig(t, config.WebVTT)
+	r.ch, _ = r.ch.InParts(timeline.NewRatio(1, 5))
+	if r.put(text, textFragment(said(10000, 30000, "Hello"))); len(r.saved) != 100 {
+		t.Errorf("20 s in parts of 0.2 s gave %d copies", len(r.saved))
+	}
+	for words, want := range map[string]error{"": nil, "Too early": ErrTooLarge} {
+		r, _ = textRig(t, config.WebVTT)
+		r.pass(time.Minute)
+		if _, err := r.upload(text, 100, textFragment(said(2000, 4000, words), said(4000, 80000, ""))); !errors.Is(err, want) {
+			t.Errorf("with %q at the start of 39 segments: %v", words, err)
+		}
 	}
 }
 

@@ -87,6 +87,8 @@ type Upload struct {
 	deliveries     []*delivery // saved since, and not known to be settled
 	closedAt       time.Duration
 	refused        error  // why a slot was not kept
+	notNeeded      error  // why one was passed over for its age
+	wasInTime      bool   // not all were
 	note           string // on the slot that it left unfinished
 	shortNote      string // on the last slot that it closed short
 }
@@ -214,7 +216,9 @@ func (u *Upload) end() error {
 		return err
 	}
 	u.leave(!u.mayResume())
-	u.setTextAside()
+	if u.setTextAside(); u.notNeeded != nil && !u.wasInTime {
+		return u.notNeeded
+	}
 	u.closedAt = u.Host.Now().Mono
 	return nil
 }

@@ -94,6 +94,7 @@ func (u *Upload) enter(r *chunk) error {
 		}
 		return err
 	})
+	v.refused = u.passOver(v.Ref, v.refused)
 	if u.doubted {
 		if err := u.incarnation.Do(func(s Store, _ timeline.Instant) (err error) {
 			u.doubted, err = u.encoding.inDoubt(s, v.Ref, u.Run)
@@ -113,6 +114,19 @@ func (u *Upload) enter(r *chunk) error {
 		v.skipped() // this request would have brought the slot's start
 	default:
 		u.recall()
+	}
+	return nil
+}
+
+// passOver returns the store's refusal of a slot, unless that is only too old to be needed. The request then goes on,
+// since a backlog may begin with media that was published, and is refused at its end only if all its slots were so.
+func (u *Upload) passOver(ref store.Ref, refused error) error {
+	if !errors.Is(refused, store.ErrNotNeeded) {
+		u.wasInTime = true
+		return refused
+	}
+	if u.notNeeded = refused; u.stream && !u.wasInTime { // which may never end
+		u.Host.Dropped(ref, refused)
 	}
 	return nil
 }

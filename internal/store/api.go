@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 
 	"lockstep/internal/plan/config"
@@ -21,8 +22,10 @@ const SmallSegment = transfer.SmallSegment
 
 // Why a store refuses an upload.
 var (
-	ErrNotMine    = errors.New("another store of this site takes the slot")
-	ErrOutOfTime  = errors.New("the slot is too far from this site's time")
+	ErrNotMine   = errors.New("another store of this site takes the slot")
+	ErrOutOfTime = errors.New("the slot is too far from this site's time")
+	// ErrNotNeeded is an ErrOutOfTime that says nothing of a request's later slots. A backlog may begin with such a slot, and so may a slow clock.
+	ErrNotNeeded  = fmt.Errorf("%w, and is no gap that it could fill", ErrOutOfTime)
 	ErrTooLate    = latecopy.ErrTooLate
 	ErrMayGoOn    = errors.New("the channel is over by this store's cluster file, but the sites have yet to agree on that")
 	ErrTiebreaker = errors.New("this site is the tiebreaker, and takes no uploads; send them to the other two sites")

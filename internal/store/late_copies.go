@@ -26,6 +26,12 @@ func (s *Store) IsGap(ref Ref) bool {
 	return err == nil && t.lateCopies.MayBeGap(ref.Slot)
 }
 
+// LacksLateCopy reports whether a slot is a gap of which the store would keep a late copy, and has none.
+func (s *Store) LacksLateCopy(ref Ref) bool {
+	t, err := s.trackOf(ref.Channel, ref.Track)
+	return err == nil && s.lateCopies.HasRoom() && t.lateCopies.Takes(ref.Slot) && t.ch.LateCopies.Lacks(t.LateKey(ref.Slot))
+}
+
 // LateRefusal returns an error if an upload is a late copy that may not go to the disk. It may still be lent.
 func (s *Store) LateRefusal(ref Ref) error {
 	if !s.lateCopies.HasRoom() && (ref.Channel.Archived || s.IsGap(ref)) {
@@ -48,7 +54,8 @@ func (s *Store) BeginArchived(ref Ref, now timeline.Instant) (keep bool, err err
 	cfg, key := ref.Channel, late.Key{Channel: ref.Channel.ID(), Track: uint8(ref.Track), Slot: ref.Slot}
 	switch {
 	case ref.Slot < cfg.First || ref.Slot >= cfg.End:
-		return false, fmt.Errorf("%w: it is slot %d, and the channel ran from slot %d to %d and is archived", ErrOutOfTime, ref.Slot, cfg.First, cfg.End)
+		return false, fmt.Errorf("%w: it is slot %d, and the channel ran from slot %d to %d and is archived",
+			s.outOfTime(cfg, ref.Slot, cfg.End+cfg.Segment.Into(s.cluster.MaxSourceSkew)), ref.Slot, cfg.First, cfg.End)
 	case !cfg.Carries(ref.Track, ref.Slot) || !cfg.Trusts(s.site, ref.Slot):
 		return false, nil
 	case !s.book.LateCopies.HasRoom(key):

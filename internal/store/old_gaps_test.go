@@ -98,7 +98,7 @@ func TestAClockThatIsSlowByMoreThanTheRetentionLeavesOnlyDoubtedCopies(t *testin
 		for ; to < from+7; to++ {
 			if to > 100 {
 				a.sendLate(to, "pictures of now")
-			} else if _, err := a.Begin(Ref{Channel: r.ch, Slot: to}, r.now); !errors.Is(err, ErrOutOfTime) {
+			} else if _, err := a.Begin(Ref{Channel: r.ch, Slot: to}, r.now); !errors.Is(err, ErrNotNeeded) {
 				t.Fatalf("%s: slot %d gets %v", name, to, err)
 			}
 			r.feed(r.ch.Duration())

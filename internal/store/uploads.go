@@ -7,6 +7,7 @@ import (
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/store/slots"
 )
 
@@ -33,7 +34,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 		return t.lateCopies.Begin(n)
 	case n > ch.latestUpload(), isOld && n < ch.LowWatermark.Below && !fills:
 		return false, fmt.Errorf("%w: it is slot %d, and this site is at slot %d; timestamps count from the channel's epoch, %s",
-			ErrOutOfTime, n, ch.Slot(), ch.Cfg.Epoch.UTC().Format(time.RFC3339Nano))
+			s.outOfTime(ch.Cfg, n, ch.latestUpload()), n, ch.Slot(), ch.Cfg.Epoch.UTC().Format(time.RFC3339Nano))
 	case n >= ch.Cfg.End && ch.isEndOverdue():
 		return false, ErrMayGoOn // it may have missed a file that puts the end off
 	case n >= ch.Cfg.End:
@@ -71,6 +72,14 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	}
 	t.supply.WatchUpload(n)
 	return true, nil
+}
+
+// outOfTime returns why slot n is refused for its time. It may be part of a backlog if the channel could ever have taken it.
+func (s *Store) outOfTime(cfg *config.Channel, n, latest timeline.Slot) error {
+	if n <= latest && n >= cfg.First-cfg.Segment.Into(s.cluster.MaxSourceSkew) {
+		return ErrNotNeeded
+	}
+	return ErrOutOfTime
 }
 
 // isEndOverdue reports whether the channel's planned end has passed, and this store has yet to see it decided.

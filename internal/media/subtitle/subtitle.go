@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"regexp"
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
@@ -39,6 +40,16 @@ func (t Track) Clean(data []byte) ([]byte, error) {
 	}
 	cues, err := readCues(data)
 	return writeCues(cues), err
+}
+
+var paragraph = regexp.MustCompile(`<(\w+:)?p[\s>]`)
+
+// HasWords reports whether a clean sample shows anything.
+func (t Track) HasWords(data []byte) bool {
+	if t.isWebVTT() {
+		return !bytes.Equal(data, writeCues(nil))
+	}
+	return paragraph.Match(data)
 }
 
 // Segment returns slot n's segment. The samples are clean, in order and within the slot. Nothing is shown

@@ -9,10 +9,10 @@ import (
 	"lockstep/internal/ingest"
 )
 
-// eventIntake is what the uploads to a channel's event track share.
+// eventIntake is what the uploads to a channel's event tracks share.
 type eventIntake struct {
 	uploads atomic.Int32
-	track   ingest.EventTrack
+	tracks  ingest.EventTracks
 }
 
 // isEventTrack reports whether an upload is to the channel's event track, which the cluster file need not name.
@@ -28,9 +28,13 @@ func (n *node) ingestEvents(w http.ResponseWriter, r *http.Request, to address) 
 	if to.events.uploads.Add(1) > maxUploadsPerTrack {
 		return refuse(http.StatusServiceUnavailable, "the event track has %d uploads in progress, which is the limit", maxUploadsPerTrack)
 	}
+	run, err := runOf(r)
+	if err != nil {
+		return err
+	}
 	var last error
 	incarnation := n.voter.current() // if it ends meanwhile, what it had not synced is lost
-	u := ingest.NewEventUpload(ingestHost{n}, to.Channel, &to.events.track, func(err error) {
+	u := ingest.NewEventUpload(ingestHost{n}, to.Channel, &to.events.tracks, ingest.EventName{Run: run, Path: to.rest}, func(err error) {
 		last = err
 		n.refused(to.Name, "", err, "path", r.URL.Path)
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,15 +20,16 @@ import (
 	"lockstep/internal/store/policy"
 )
 
-// partial uploads keeps what requests have left of unfinished slots, a file for each, until the slot has no use for it.
+// partialUploads keeps what requests have left of unfinished slots, a file for each, until the slot has no use for it.
 type partialUploads struct {
 	dir string
 
 	mu    sync.Mutex
 	files map[partialUploadKey][]int64 // their numbers
+	sizes map[int64]int64              // by number
 	last  int64
 
-	waited  map[partialUploadKey]time.Duration // for slots that are out of sight; only spent uses it
+	waited  map[partialUploadKey]time.Duration // for slots that are gaps or out of sight; only spent uses it
 	offered map[partialUploadKey]textOffer     // only offerText uses it
 }
 
@@ -85,6 +87,7 @@ func (all *partialUploads) path(key partialUploadKey, number int64) string {
 // open finds those of the last run. A folder that cannot be read costs some slots at this site, and no more.
 func (all *partialUploads) open(data string) {
 	all.dir, all.files = filepath.Join(data, "remnants"), map[partialUploadKey][]int64{}
+	all.sizes = map[int64]int64{}
 	entries, _ := os.ReadDir(all.dir)
 	for _, e := range entries {
 		var key partialUploadKey
@@ -94,6 +97,9 @@ func (all *partialUploads) open(data string) {
 			continue
 		}
 		all.files[key], all.last = append(all.files[key], number), max(all.last, number)
+		if info, err := e.Info(); err == nil {
+			all.sizes[number] = info.Size()
+		}
 	}
 }
 
@@ -111,6 +117,7 @@ func (h ingestHost) KeepPartialUpload(ref store.Ref, partialUpload []byte) error
 	all.mu.Lock()
 	earlier := all.files[key]
 	all.files[key] = append(earlier, number) // even a failure may leave the file
+	all.sizes[number] = int64(len(partialUpload))
 	all.mu.Unlock()
 	if err == nil && key.slot == ingest.WholeTrack {
 		all.remove(key, earlier)
@@ -130,6 +137,9 @@ func (all *partialUploads) remove(key partialUploadKey, numbers []int64) {
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	for _, number := range numbers {
+		delete(all.sizes, number)
+	}
 	left := slices.DeleteFunc(slices.Clone(all.files[key]), func(number int64) bool { return slices.Contains(numbers, number) })
 	if all.files[key] = left; len(left) == 0 {
 		delete(all.files, key)
@@ -203,25 +213,55 @@ func (n *node) resumeText(ch channel, ref store.Ref) error {
 type slotKeeper interface {
 	OutOfSight(ref store.Ref) bool
 	AwaitsUpload(ref store.Ref) bool
+	LacksLateCopy(ref store.Ref) bool
 	Booking(ref store.Ref) (booked bool, endsIn time.Duration)
 }
 
-// spent returns the files of slots that are decided, or that this site has finished. Those of a slot that is passed on go
-// once its store has it. If the rest of that never comes nothing says so, and they wait for `retention`. Call it every policy.ReleaseEvery.
+// The files that wait for a backlog take at most this much room. Each counts as at least the second figure, which bounds their number.
+const maxForBacklogs, leastFileRoom = 256 << 20, 16 << 10
+
+// spent returns the files that no upload can still complete. Those of a gap wait for its late copy, until the recording has expired.
+// Nothing is known of a slot that is passed on, or whose channel is archived, and those wait for `retention`. Call it every policy.ReleaseEvery.
 func (all *partialUploads) spent(lineup *lineup, core slotKeeper) map[partialUploadKey][]int64 {
 	spent, waited := all.snapshot(), map[partialUploadKey]time.Duration{}
+	waits := func(key partialUploadKey, longest time.Duration) bool {
+		waited[key] = all.waited[key] + policy.ReleaseEvery
+		return waited[key] <= longest
+	}
+	var forBacklogs []partialUploadKey
 	maps.DeleteFunc(spent, func(key partialUploadKey, _ []int64) bool {
 		switch ref, known := key.refIn(lineup); {
-		case ref.Channel == nil, key.slot == ingest.WholeTrack:
+		case key.slot == ingest.WholeTrack:
 			return known
 		case !known, core.OutOfSight(ref): // a later plan may bring the track back
-			waited[key] = all.waited[key] + policy.ReleaseEvery
-			return waited[key] <= lineup.cluster.Retention
+			return waits(key, lineup.cluster.Retention)
+		case core.LacksLateCopy(ref):
+			if waits(key, cmp.Or(lineup.cluster.LongestRetention(ref.Channel), math.MaxInt64)) {
+				forBacklogs = append(forBacklogs, key)
+			}
+			return false
 		default:
 			booked, endsIn := core.Booking(ref)
 			return core.AwaitsUpload(ref) || !booked && endsIn > 0
 		}
 	})
 	all.waited = waited
+	all.spareNewest(spent, forBacklogs)
 	return spent
+}
+
+// spareNewest takes out of spent as many of those slots as maxForBacklogs has room for.
+func (all *partialUploads) spareNewest(spent map[partialUploadKey][]int64, keys []partialUploadKey) {
+	slices.SortFunc(keys, func(a, b partialUploadKey) int { return cmp.Compare(spent[b][0], spent[a][0]) })
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	var room int64
+	for _, key := range keys {
+		for _, number := range spent[key] {
+			room += max(all.sizes[number], leastFileRoom)
+		}
+		if room <= maxForBacklogs {
+			delete(spent, key)
+		}
+	}
 }

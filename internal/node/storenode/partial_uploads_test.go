@@ -43,6 +43,7 @@ type movedAt8 struct{}
 
 func (movedAt8) OutOfSight(ref store.Ref) bool           { return ref.Slot >= 8 }
 func (movedAt8) AwaitsUpload(ref store.Ref) bool         { return ref.Slot == 7 }
+func (movedAt8) LacksLateCopy(store.Ref) bool            { return false }
 func (movedAt8) Booking(store.Ref) (bool, time.Duration) { return true, 0 }
 
 func TestPartialUploadsStayForAsLongAsTheyMayBeNeeded(t *testing.T) {
@@ -74,10 +75,46 @@ func TestPartialUploadsStayForAsLongAsTheyMayBeNeeded(t *testing.T) {
 		expect("[b][][a b][a b]")
 	}
 	expect("[b][][a b][]")
-	clear(l.byID)
+	clear(l.byID) // the channel is archived, and a backlog may yet come
+	for range rounds {
+		expect("[][][a b][]")
+	}
 	if expect("[][][][]"); len(must(os.ReadDir(h.partialUploads.dir))) != 0 {
 		t.Error("files are left")
 	}
+}
+
+// gapsBelow is a store whose slots are decided. Those below it are gaps with no late copy.
+type gapsBelow int64
+
+func (gapsBelow) OutOfSight(store.Ref) bool               { return false }
+func (gapsBelow) AwaitsUpload(store.Ref) bool             { return false }
+func (n gapsBelow) LacksLateCopy(ref store.Ref) bool      { return ref.Slot < int64(n) }
+func (gapsBelow) Booking(store.Ref) (bool, time.Duration) { return true, 0 }
+
+func TestTheNewestPartialUploadsOfGapsWaitForTheirBacklogs(t *testing.T) {
+	ch, h := &config.Channel{Name: "news", ArchiveRetention: 3 * policy.ReleaseEvery}, ingestHost{&node{}}
+	l := &lineup{cluster: &config.Cluster{Regions: make([]config.Region, 1)}, byID: map[uint64]channel{ch.ID(): {Channel: ch}}}
+	all := &h.partialUploads
+	all.open(t.TempDir())
+	for slot := range int64(4) {
+		must(0, h.KeepPartialUpload(store.Ref{Channel: ch, Slot: slot}, []byte("frames")))
+	}
+	expectSpent := func(when string, want ...int64) {
+		t.Helper()
+		var got []int64
+		for key := range all.spent(l, gapsBelow(3)) {
+			got = append(got, key.slot)
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Errorf("%s, slots %v are spent; want %v", when, got, want)
+		}
+	}
+	expectSpent("at first", 3)
+	all.sizes[3] = maxForBacklogs - leastFileRoom
+	expectSpent("with no more room", 0, 3)
+	expectSpent("until the recording expires", 0, 3)
+	expectSpent("after that", 0, 1, 2, 3)
 }
 
 // unbooked is a store whose plan has none of the slots. They all end in so long.
@@ -85,6 +122,7 @@ type unbooked time.Duration
 
 func (unbooked) OutOfSight(store.Ref) bool                 { return false }
 func (unbooked) AwaitsUpload(store.Ref) bool               { return false }
+func (unbooked) LacksLateCopy(store.Ref) bool              { return false }
 func (u unbooked) Booking(store.Ref) (bool, time.Duration) { return false, time.Duration(u) }
 
 func TestHeldSubtitlesFollowTheirTrackThroughChangesOfPlan(t *testing.T) {
