@@ -7,9 +7,11 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | Entry | What is seen |
 |---|---|
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
+| [cut-off-store-keeps-an-old-init](cut-off-store-keeps-an-old-init.md) | A run that turns to a store which missed its new init segment is read under the old one |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [dying-slot-is-late-beside-a-tiebreaker](dying-slot-is-late-beside-a-tiebreaker.md) | Beside a tiebreaker, the slot in which a site dies is later on narrow links |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
+| [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [joined-slots-tag-changes](joined-slots-tag-changes.md) | With parts, the `CUE` tag before a slot that joins the next can change |
 | [late-booking-archived-empty](late-booking-archived-empty.md) | A booking that is committed after its end is archived with no slots, and reported as lost |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
@@ -19,8 +21,10 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | Pushes that wait for an anchor can lose pictures if they are many, or are moved far |
 | [push-without-a-leader-stays-in-files](push-without-a-leader-stays-in-files.md) | A push that no leader hears of before its wait is over stays in files |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
+| [return-costs-more-than-a-loss](return-costs-more-than-a-loss.md) | On busy stores, a site's return delays live more than its loss did |
 | [routes-return-to-short-stalls](routes-return-to-short-stalls.md) | Routes return to a store whose stalls are short |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
+| [sick-store-is-left-late](sick-store-is-left-late.md) | While a site is away, a store with a slow disk can keep its channels for over 30 s |
 | [slot-before-the-window-holds-up-live](slot-before-the-window-holds-up-live.md) | The slot before a window of gaps waits for an absent site, and holds up the playlist |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
 | [span-opens-with-another-tag](span-opens-with-another-tag.md) | A playlist that starts with an archive span may open with another tag than live gave |
@@ -46,7 +50,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
-| [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [import-leaves-one-voter](import-leaves-one-voter.md) | An upgrade from `01d3ce3` with stores lost at two sites leaves a channel with one voter |
 | [isolated-node-misses-withdrawals](isolated-node-misses-withdrawals.md) | A node that reaches no node which has heard of a takedown or a revocation does not obey it |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can mark its break in pieces |
@@ -111,6 +114,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [archived-playlist-goes-back](archived-playlist-goes-back.md) | A match that ended just after a long pause got a longer last playlist once archived |
 | [archived-takedown-stays-in-an-open-file](archived-takedown-stays-in-an-open-file.md) | The takedown of an archived match left its bytes in the stores' open media files |
 | [archiving-merges-periods](archiving-merges-periods.md) | Archiving changes the Periods of a match's last MPD, if publishing paused near its end |
+| [authority-ends-with-no-warning](authority-ends-with-no-warning.md) | The cluster stopped on the day that its authority ended, with no warning or after a renewal |
 | [away-site-books-its-dead-store](away-site-books-its-dead-store.md) | A channel that was booked while a site was away was given a store that had died before |
 | [backlog-goes-only-to-the-dead-store](backlog-goes-only-to-the-dead-store.md) | After a store's mend, Lockstep's encoder sent its backlog only to the dead store |
 | [backlog-goes-to-a-store-that-never-voted](backlog-goes-to-a-store-that-never-voted.md) | A store died just before a move to it, and a channel with one fed site stayed off air after the mend |
@@ -134,6 +138,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [booking-keeps-a-planned-track](booking-keeps-a-planned-track.md) | A booking could not drop a change that adds a track |
 | [bookings-hide-a-dead-owner](bookings-hide-a-dead-owner.md) | While the plan kept changing, no packager took a dead one's channels over |
 | [bookings-past-the-promises](bookings-past-the-promises.md) | Stores were booked far past the load at which they keep the promises |
+| [boot-with-wrong-clocks-deletes-recordings](boot-with-wrong-clocks-deletes-recordings.md) | Members that all booted with clocks ahead deleted recordings early |
 | [both-peers-fetch-in-one-order](both-peers-fetch-in-one-order.md) | After a pause, both peers fetched the same slots from the one site that had them |
 | [break-just-after-a-stall-is-early](break-just-after-a-stall-is-early.md) | A break that fell due just after a stall was listed ahead of its picture |
 | [broken-restore-counts-as-archived](broken-restore-counts-as-archived.md) | What an interrupted restore left behind counted as archived, and the stores freed it |
@@ -230,7 +235,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cut-off-old-stores-copy-is-a-gap](cut-off-old-stores-copy-is-a-gap.md) | A slot behind live is a gap if its only copy is at a cut-off store that missed its move |
 | [cut-off-packager-hides-archive](cut-off-packager-hides-archive.md) | A packager that lost the stores refused old recordings that its own archive had |
 | [cut-off-region-falls-behind](cut-off-region-falls-behind.md) | A region that was cut off from the stores recorded at half of real time |
-| [cut-off-store-keeps-an-old-init](cut-off-store-keeps-an-old-init.md) | A run that turns to a store which missed its new init segment is read under the old one |
 | [damage-airs-from-a-site-ahead](damage-airs-from-a-site-ahead.md) | Damage that a site could not see aired if no second good site spoke within `repair_after` |
 | [damage-of-the-same-size-airs](damage-of-the-same-size-airs.md) | Damage that kept a payload's size aired if the third site's encoder was starved, or the stores were overloaded |
 | [damaged-images-keep-the-log-down](damaged-images-keep-the-log-down.md) | Damaged copies of the plan in every archive kept the control log down |
@@ -383,6 +387,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [gap-after-a-skipped-slot-is-late](gap-after-a-skipped-slot-is-late.md) | Just after a store dies, a slot that both other sites' outside encoders skip is listed up to 4.6 s after its end |
 | [gap-ballot-outbid-on-a-long-link](gap-ballot-outbid-on-a-long-link.md) | On a long link, a gap's ballot was outbid just before its vote came |
 | [gap-ballot-outruns-a-loan](gap-ballot-outruns-a-loan.md) | A gap was decided while a lent copy was on its way |
+| [gap-drops-its-confirmed-frames](gap-drops-its-confirmed-frames.md) | Frames that had got 200 were deleted when their slot became a gap, so no backlog could fill it |
 | [gaps-cut-anew-from-their-end](gaps-cut-anew-from-their-end.md) | A refilling archive wrote indexes over a run of gaps that no other region had |
 | [gaps-of-a-pause-not-counted](gaps-of-a-pause-not-counted.md) | Gaps that were decided behind the live window were not counted, so their alert never fired |
 | [given-up-store-does-not-halt](given-up-store-does-not-halt.md) | A store that was given up, and returned with other outcomes, did not halt |
@@ -492,6 +497,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [long-hole-passes-for-a-jump](long-hole-passes-for-a-jump.md) | A long hole in a push's pictures passed for a jump |
 | [long-loop-unplaces-a-site](long-loop-unplaces-a-site.md) | A programme that loops could still cost the only good site its anchor |
 | [long-starved-ffmpeg-loses-slots](long-starved-ffmpeg-loses-slots.md) | An ffmpeg that has not caught up in 90 s is ended, and the slots that it owed are lost |
+| [long-subtitles-lose-their-start](long-subtitles-lose-their-start.md) | With parts, a fragment of subtitles kept only its last 32 parts |
 | [long-wait-for-an-anchor-loses-input](long-wait-for-an-anchor-loses-input.md) | A feed that waits for an anchor loses all but its last 3 minutes or 120 MB |
 | [longer-hold-taken-for-dropped](longer-hold-taken-for-dropped.md) | Making a hold longer raised the alarm for a dropped hold |
 | [longer-keeper-misses-an-outage](longer-keeper-misses-an-outage.md) | Regions with a short retention deleted what one with a long retention had missed |
@@ -572,6 +578,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [offset-before-its-jump](offset-before-its-jump.md) | A new offset that was entered before the jump it was meant for published earlier programme in later slots |
 | [offset-step-drops-slots-before](offset-step-drops-slots-before.md) | A new offset that put a feed forward by over 2 s turned the slots before it into gaps |
 | [old-anchor-fits-by-chance](old-anchor-fits-by-chance.md) | After jumps in quick succession, a site could place new timestamps by the anchor before |
+| [old-backlog-refused-whole](old-backlog-refused-whole.md) | An old backlog that began with published media was refused whole |
 | [old-data-folder-cuts-notice](old-data-folder-cuts-notice.md) | A packager that came back with an old data folder cut a notice short |
 | [old-file-outranks-recovery](old-file-outranks-recovery.md) | An old file with a higher number outranked the one that stores were recovered on, and recordings were deleted |
 | [old-init-outlasts-a-cut](old-init-outlasts-a-cut.md) | After a cut between a site's two stores, a run's old init segment passed for its latest |
@@ -787,6 +794,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [second-cancel-in-a-stall-is-lost](second-cancel-in-a-stall-is-lost.md) | A cue that was cancelled, restored and cancelled again during a stall aired |
 | [second-copy-behind-a-lost-offer](second-copy-behind-a-lost-offer.md) | A slot stayed undecided for good if a site's offered copy went bad and it had another |
 | [second-encoder-displaces-first](second-encoder-displaces-first.md) | A second encoder's init segment cut off the one that was running |
+| [second-event-track-loses-cues](second-event-track-loses-cues.md) | A second event track made the store refuse all SCTE-35 |
 | [second-home-reports-old-archive](second-home-reports-old-archive.md) | A second home went on reporting its region's former archive |
 | [second-loss-passes-for-expiry](second-loss-passes-for-expiry.md) | A held span that had once expired could be lost with no alarm |
 | [second-try-passes-no-segment](second-try-passes-no-segment.md) | A copy that was passed on after a 404 was confirmed, and lost |
@@ -904,6 +912,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [trailing-track-holds-gaps](trailing-track-holds-gaps.md) | Pictures that trailed the sound held another channel's gap for 26 s |
 | [trailing-track-loses-first-slots](trailing-track-loses-first-slots.md) | A track that trailed by more than 2.5 segments from its very start lost its first slots |
 | [two-bodies-one-digest](two-bodies-one-digest.md) | Two bodies with one digest could be served under one name |
+| [two-clusters-one-id](two-clusters-one-id.md) | Two clusters under one company's authorities had one id |
 | [two-desks-fire-two-breaks](two-desks-fire-two-breaks.md) | Two desks could both fire a break, and the console called a break off that had aired |
 | [two-formats-in-one-segment](two-formats-in-one-segment.md) | With parts, a site that was cut off or raced could put two formats into one segment |
 | [two-new-disks-split-cluster](two-new-disks-split-cluster.md) | Two new disks split the cluster for good, if the third store had been replaced or moved |
