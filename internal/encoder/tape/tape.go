@@ -23,6 +23,7 @@ type Tape struct {
 	due    []*Piece // for which Work has something to do
 	used   int64    // by those that are written
 	queued int64    // by those that are not yet
+	doomed int64    // by the files of those that are gone, until Work tries to remove them
 	state  State
 	lostAt time.Time // when input was last given up
 
@@ -41,7 +42,7 @@ type Piece struct {
 	sum   uint64
 	file  string // "" until it is written
 
-	saved, asked, gone, isDue bool
+	saved, asked, gone, isDue, isDoomed bool
 }
 
 // Open reads what an earlier process left in a folder. free returns the room on its file system.
@@ -151,12 +152,18 @@ func (p *Piece) makeDue() {
 	}
 }
 
+// doom has Work remove the file, whose room counts as free meanwhile.
+func (p *Piece) doom() {
+	p.isDoomed, p.tape.doomed = true, p.tape.doomed+room(p.size)
+	p.makeDue()
+}
+
 func (p *Piece) drop() {
 	switch {
 	case p.gone:
 	case p.file != "":
 		p.tape.used -= room(p.size)
-		p.makeDue()
+		p.doom()
 	case p.saved:
 		p.tape.queued -= p.size
 	}

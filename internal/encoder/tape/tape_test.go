@@ -35,7 +35,10 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) restart() {
 	var err error
-	if r.Tape, err = Open(&r.faults, func() (int64, error) { return reserve + share*r.files*leastRoom - r.used, nil }); err != nil {
+	if r.Tape, err = Open(&r.faults, func() (int64, error) {
+		names, err := r.faults.List()
+		return reserve + (share*r.files-int64(len(names)))*leastRoom, err
+	}); err != nil {
 		r.t.Fatal(err)
 	}
 }
@@ -199,4 +202,15 @@ func FuzzName(f *testing.F) {
 			t.Errorf("%q reads as %+v", name, label)
 		}
 	})
+}
+
+func TestADiskThatOthersFillCostsOnlyTheFilesBeyondTheLimit(t *testing.T) {
+	r := newRig(t)
+	r.files = 40
+	r.save(0, 40)
+	r.files = 10
+	for n := range int64(3) {
+		r.New([]byte{byte(40 + n)}).Save(labelOf(40 + n))
+	}
+	r.expect(33, 34, 35, 36, 37, 38, 39, 40, 41, 42)
 }

@@ -68,6 +68,9 @@ func (t *Tape) Work(now time.Time, takedowns config.Takedowns) (err error) {
 func (t *Tape) serve(p *Piece, now time.Time, mayWrite bool) error {
 	t.mu.Lock()
 	was := *p
+	if p.isDoomed {
+		p.isDoomed, t.doomed = false, t.doomed-room(p.size)
+	}
 	t.mu.Unlock()
 	switch {
 	case was.gone && was.file == "":
@@ -114,7 +117,7 @@ func (t *Tape) write(p, was *Piece, now time.Time) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p.file, p.sum, p.data = name, sum, nil; p.gone {
-		p.makeDue()
+		p.doom()
 	} else {
 		t.used, t.queued = t.used+room(p.size), t.queued-p.size
 	}
@@ -147,7 +150,7 @@ func (t *Tape) makeRoom(size int64, now time.Time) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.limit = (free + t.used - reserve) / share; size > t.limit {
+	if t.limit = (free + t.used + t.doomed - reserve) / share; size > t.limit {
 		return errNoRoom
 	}
 	t.giveUpOldest(now, func() bool { return t.used+size > t.limit }, true)
