@@ -78,12 +78,24 @@ type Notice struct {
 	Key    Digest        `json:"key"`
 	Age    time.Duration `json:"age_ns"`    // since its first keyframe; 0 until then
 	Silent time.Duration `json:"silent_ns"` // since its last picture
-	Sender Sender        `json:"sender"`
+	// Resumed is its Age when it last came back from a silence of YieldAfter, or 0.
+	Resumed time.Duration `json:"resumed_ns,omitempty"`
+	Sender  Sender        `json:"sender"`
+	// Unheard is how much of Silent is only a lack of newer notices. Whoever keeps the notice sets it.
+	Unheard time.Duration `json:"-"`
 }
 
-// yieldAfter is how long the push on air may be silent before another takes its place. It is also how long
+func (n Notice) isSilent() bool { return n.Silent-n.Unheard >= YieldAfter }
+
+// unbroken returns for how long the push has gone on with no silence.
+func (n Notice) unbroken() time.Duration { return n.Age - n.Resumed }
+
+// YieldAfter is how long the push on air may be silent before another takes its place. It is also how long
 // that one must go on beside a newcomer to show that the newcomer is not the same sender, reconnected.
-const yieldAfter = time.Second
+const YieldAfter = time.Second
+
+// together is how far apart two pushes may begin and be taken to begin at once, since their notices are not equally late.
+const together = 100 * time.Millisecond
 
 // Why Choose ends a push.
 const (
@@ -92,24 +104,25 @@ const (
 )
 
 // Choose returns the push that is to be on air, given the one that is and all that have its key. It also says which are to be
-// ended, and why. Each site chooses for itself. They agree, since a push that one of them ends is over for all.
+// ended, and why. Each site chooses for itself. They agree, since each prefers the push that has gone on unbroken for longest
+// by its gateway's word, whatever the site had chosen on older notices, and since a push that one of them ends is over for all.
 func Choose(current string, all []Notice) (chosen string, end map[string]string) {
 	open := slices.DeleteFunc(slices.Clone(all), func(n Notice) bool { return n.Age == 0 || n.Sender.Ended != "" })
-	speaking := slices.DeleteFunc(slices.Clone(open), func(n Notice) bool { return n.Silent >= yieldAfter })
+	speaking := slices.DeleteFunc(slices.Clone(open), Notice.isSilent)
 	if len(speaking) == 0 {
 		return current, nil
 	}
-	holder := slices.MaxFunc(speaking, func(a, b Notice) int { return cmp.Compare(a.Age, b.Age) })
-	if i := slices.IndexFunc(speaking, func(n Notice) bool { return n.ID == current }); i >= 0 {
+	holder := slices.MaxFunc(speaking, func(a, b Notice) int { return cmp.Compare(a.unbroken(), b.unbroken()) })
+	if i := slices.IndexFunc(speaking, func(n Notice) bool { return n.ID == current }); i >= 0 && holder.unbroken()-speaking[i].unbroken() < together {
 		holder = speaking[i]
 	}
 	end = map[string]string{}
 	for _, n := range open {
 		switch {
 		case n.ID == holder.ID:
-		case n.Silent >= yieldAfter:
+		case n.isSilent():
 			end[n.ID] = Replaced
-		case min(n.Age, holder.Age)-max(n.Silent, holder.Silent) >= yieldAfter:
+		case min(n.Age, holder.Age)-max(n.Silent, holder.Silent) >= YieldAfter:
 			end[n.ID] = Rival
 		}
 	}

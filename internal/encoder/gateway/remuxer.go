@@ -19,16 +19,16 @@ const (
 	measuredOver = 4 * time.Second
 )
 
-// Remuxer makes a feed of one push. Give it what arrives with ReadTS or ReadRTMP, and Take the result.
+// Remuxer reads one push. Give it what arrives with ReadTS or ReadRTMP, and Take the result for its Feeds.
 type Remuxer struct {
-	demuxer  mpegts.Demuxer
-	rtmp     rtmpTracks
-	streams  []*mpegts.Stream
-	video    *mpegts.Stream // the first to bring a keyframe
-	steadier steadier
-	muxer    mpegts.Muxer
-	made     []byte
-	refusal  error
+	demuxer mpegts.Demuxer
+	rtmp    rtmpTracks
+	streams []*mpegts.Stream
+	listed  []*mpegts.Stream        // copies of those for items to name, since the demuxer alters its own
+	video   *mpegts.Stream          // the first to bring a keyframe
+	broken  map[*mpegts.Stream]bool // it has brought nothing since a loss
+	items   []Item
+	refusal error
 
 	media           Media
 	decoded         timeline.PTS
@@ -37,10 +37,9 @@ type Remuxer struct {
 	pictures, bytes int // since then
 }
 
-// NewRemuxer returns one that puts pictures on the grid of a rate, unless that is zero.
-func NewRemuxer(rate timeline.Ratio) *Remuxer {
+// NewRemuxer returns one that has read nothing.
+func NewRemuxer() *Remuxer {
 	r := &Remuxer{}
-	r.steadier = steadier{rate: rate, give: r.write}
 	r.demuxer = mpegts.Demuxer{Provisional: true, OnProgramme: r.list, OnUnit: r.take, OnLoss: r.lose, OnCue: r.cue}
 	return r
 }
@@ -51,16 +50,16 @@ func (r *Remuxer) ReadTS(p []byte) error {
 	return r.refusal
 }
 
-// Take returns the whole packets that have been made since it was last called. The first start with a keyframe.
-func (r *Remuxer) Take() (packets []byte) {
-	packets, r.made = r.made, nil
-	return packets
+// Take returns what has been read since it was last called. The first items start with a keyframe.
+func (r *Remuxer) Take() (items []Item) {
+	items, r.items = r.items, nil
+	return items
 }
 
-// Finish makes packets of all that waits, once the push has ended.
+// Finish gives up all that waits, once the push has ended.
 func (r *Remuxer) Finish() {
 	r.demuxer.Finish()
-	r.steadier.flush()
+	r.list(nil)
 }
 
 // Media describes the push.
@@ -83,12 +82,23 @@ func (r *Remuxer) WhyNoPictures() error {
 }
 
 func (r *Remuxer) list(streams []*mpegts.Stream) {
-	if !slices.Contains(streams, r.video) {
-		r.steadier.flush()
-		r.video = nil
+	if r.video != nil && !slices.Contains(streams, r.video) {
+		r.video, r.items = nil, append(r.items, Item{kind: endItem})
 	}
-	if r.streams = streams; r.video != nil {
-		r.made = r.muxer.AppendTables(r.made, streams)
+	r.streams, r.listed, r.broken = streams, nil, map[*mpegts.Stream]bool{}
+	for _, s := range streams {
+		r.listed = append(r.listed, new(*s))
+	}
+	if r.video != nil {
+		r.items = append(r.items, Item{kind: tablesItem, streams: r.listed})
+	}
+}
+
+// give passes over a unit of a stream that is no longer listed.
+func (r *Remuxer) give(kind itemKind, u mpegts.Unit) {
+	if i := slices.Index(r.streams, u.Stream); i >= 0 {
+		r.broken[u.Stream], u.Stream = kind == lossItem, r.listed[i]
+		r.items = append(r.items, Item{kind, u, r.listed})
 	}
 }
 
@@ -100,38 +110,30 @@ func (r *Remuxer) take(u mpegts.Unit) {
 	}
 	if r.video == nil && u.Key {
 		r.video, r.decoded = u.Stream, u.DTS
-		r.made = r.muxer.AppendTables(r.made, r.streams)
 	}
 	r.bytes += len(u.Data)
 	switch {
 	case r.video == nil || r.refusal != nil:
 	case u.Stream == r.video:
 		r.measure(u)
-		r.steadier.take(u)
+		r.give(pictureItem, u)
 	case u.Stream.Kind == mpegts.Sound:
 		r.media.Sound = true
-		r.write(u)
+		r.give(soundItem, u)
 	}
 }
 
-func (r *Remuxer) write(u mpegts.Unit) {
-	if u.Key {
-		r.made = r.muxer.AppendTables(r.made, r.streams)
-	}
-	r.made = r.muxer.AppendUnit(r.made, u, 0)
-}
-
+// lose tells of a run of losses once, or each byte of junk would make a packet for every stream.
 func (r *Remuxer) lose(s *mpegts.Stream) {
-	if r.video == nil {
-		return
+	if r.video != nil && !r.broken[s] {
+		r.media.Losses++
+		r.give(lossItem, mpegts.Unit{Stream: s})
 	}
-	r.media.Losses++
-	r.made = r.muxer.AppendLoss(r.made, s)
 }
 
 func (r *Remuxer) cue(section []byte) {
 	if i := slices.IndexFunc(r.streams, func(s *mpegts.Stream) bool { return s.Kind == mpegts.Cues }); i >= 0 && r.video != nil {
-		r.made = r.muxer.AppendCue(r.made, r.streams[i], section)
+		r.give(cueItem, mpegts.Unit{Stream: r.streams[i], Data: slices.Clone(section)})
 	}
 }
 

@@ -62,14 +62,14 @@ func hear(feed []byte) (h heard) {
 }
 
 func remuxed(t testing.TB, messages []message.Message) []byte {
-	r := NewRemuxer(timeline.NewRatio(30, 1))
+	r := NewRemuxer()
 	for _, m := range messages {
 		if err := r.ReadRTMP(m); err != nil {
 			t.Fatal(err)
 		}
 	}
 	r.Finish()
-	return r.Take()
+	return NewFeed(timeline.NewRatio(30, 1)).Packets(r.Take())
 }
 
 func TestRTMPBecomesAFeedFromItsFirstKeyframeOn(t *testing.T) {
@@ -99,11 +99,11 @@ func TestATransportStreamKeepsItsLossesAndCues(t *testing.T) {
 			stream = append(stream, packets...)
 		}
 	}
-	r := NewRemuxer(timeline.Ratio{})
+	r := NewRemuxer()
 	if err := r.ReadTS(muxer.AppendCue(stream, cues, cue)); err != nil {
 		t.Fatal(err)
 	}
-	h := hear(r.Take())
+	h := hear(NewFeed(timeline.Ratio{}).Packets(r.Take()))
 	if len(h.pictures) != 29 || h.pictures[28].PTS != sent.pictures[29].PTS || h.losses != 1 || len(h.cues) != 1 || !bytes.Equal(h.cues[0], cue) {
 		t.Errorf("it has %d pictures, %d losses and the cues %x", len(h.pictures), h.losses, h.cues)
 	}
@@ -115,7 +115,7 @@ func TestWhatCannotBeUsedIsNamed(t *testing.T) {
 		"neither AAC nor MP3":    &message.Audio{Codec: message.CodecPCMA, AU: []byte{1}},
 		"with only 5 left":       &message.Video{AU: []byte{0, 0, 0, 9, 0x65}},
 	} {
-		r := NewRemuxer(timeline.Ratio{})
+		r := NewRemuxer()
 		_ = r.ReadRTMP(rtmpPush(0)[0])
 		if err := r.ReadRTMP(m); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want %q", err, cause)
@@ -136,7 +136,7 @@ func FuzzRemuxer(f *testing.F) {
 	f.Add(chunks.Bytes())
 	f.Add(remuxed(f, rtmpPush(0)[:12]))
 	f.Fuzz(func(t *testing.T, sent []byte) {
-		bySRT, byRTMP := NewRemuxer(timeline.NewRatio(30000, 1001)), NewRemuxer(timeline.NewRatio(25, 1))
+		bySRT, byRTMP := NewRemuxer(), NewRemuxer()
 		_ = bySRT.ReadTS(sent)
 		messages := message.Reader{BR: bytes.NewReader(sent), BCR: bytecounter.NewReader(nil)}
 		messages.Initialize()
@@ -149,7 +149,7 @@ func FuzzRemuxer(f *testing.F) {
 		for m := next(); m != nil && byRTMP.ReadRTMP(m) == nil; m = next() {
 		}
 		for _, r := range []*Remuxer{bySRT, byRTMP} {
-			if r.Finish(); len(r.Take())%mpegts.PacketSize != 0 {
+			if r.Finish(); len(NewFeed(timeline.NewRatio(30000, 1001)).Packets(r.Take()))%mpegts.PacketSize != 0 {
 				t.Error("it made part of a packet")
 			}
 		}

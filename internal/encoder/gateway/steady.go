@@ -12,6 +12,8 @@ import (
 const (
 	// mostHeld is twice the pictures that a decoder may hold.
 	mostHeld = 32
+	// mostHeldBytes bounds those of a sender whose pictures are large and never due.
+	mostHeldBytes = 32 << 20
 	// leap is the least step of the timestamps after which the grid starts anew.
 	leap = time.Second
 	tick = time.Second/timeline.PTSRate + 1
@@ -59,9 +61,14 @@ func (s *steadier) take(u mpegts.Unit) {
 		s.decoded = u.DTS
 	}
 	s.held = append(s.held, &heldPicture{u, !u.Timed})
+	size := 0
+	for _, p := range s.held {
+		size += len(p.Data)
+	}
+	isFull := len(s.held) > mostHeld || size > mostHeldBytes
 	// No picture that is yet to come is shown before this one is decoded.
 	s.release(func(p *heldPicture) bool {
-		return len(s.held) > mostHeld || mpegts.Between(p.PTS, s.decoded) >= -time.Millisecond
+		return isFull || mpegts.Between(p.PTS, s.decoded) >= -time.Millisecond
 	})
 }
 

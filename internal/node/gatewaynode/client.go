@@ -185,6 +185,9 @@ func (c *Client) noticesOf(key gateway.Digest) (all []gateway.Notice, at map[str
 			if n.Silent += since; n.Age > 0 {
 				n.Age += since
 			}
+			if w.failure == nil { // it may be this encoder that has stalled
+				n.Unheard = since
+			}
 			if since > answerWithin && n.Sender.Ended == "" {
 				n.Sender.Ended = "its gateway does not answer"
 			}

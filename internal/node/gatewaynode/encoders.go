@@ -2,9 +2,9 @@ package gatewaynode
 
 // This file answers encoders, over mutual TLS at the gateway's own address.
 //
-//	POST   /watch              takes a JSON list of Wants, and gives a list of Notices again and again
-//	GET    /pushes/ID?from=N   gives the push's packets, as a header and then the bytes of each entry from the N-th on
-//	DELETE /pushes/ID?cause=C  ends the push
+//	POST   /watch                    takes a JSON list of Wants, and gives a list of Notices again and again
+//	GET    /pushes/ID?rate=R&from=N  gives the push's feed for a rate, as a header and then the bytes of each entry from the N-th on
+//	DELETE /pushes/ID?cause=C        ends the push, unless that is for a silence which the gateway has not seen
 
 import (
 	"context"
@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"lockstep/internal/encoder/gateway"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 )
@@ -37,7 +38,7 @@ func (g *Gateway) serveEncoders(ctx context.Context, listener net.Listener, cred
 	routes := http.NewServeMux()
 	routes.HandleFunc("POST /watch", g.serveWatch)
 	routes.HandleFunc("GET /pushes/{id}", g.withPush(servePackets))
-	routes.HandleFunc("DELETE /pushes/{id}", g.withPush(func(_ http.ResponseWriter, r *http.Request, p *push) { p.end(errors.New(r.FormValue("cause"))) }))
+	routes.HandleFunc("DELETE /pushes/{id}", g.withPush(endPush))
 	return mtls.Server{Credentials: creds, Handler: pki.Allow(routes, pki.Encoder), Log: g.log}.Serve(ctx, listener)
 }
 
@@ -102,18 +103,31 @@ func (g *Gateway) withPush(serve func(http.ResponseWriter, *http.Request, *push)
 	}
 }
 
+func endPush(w http.ResponseWriter, r *http.Request, p *push) {
+	cause := r.FormValue("cause")
+	if cause == gateway.Replaced && p.notice().Silent < gateway.YieldAfter {
+		http.Error(w, "the push is not silent", http.StatusConflict)
+		return
+	}
+	p.end(errors.New(cause))
+}
+
 func servePackets(w http.ResponseWriter, r *http.Request, p *push) {
+	rate, err := timeline.ParseRatio(r.FormValue("rate"))
+	if err != nil { // 9b6c3242 names none
+		rate = p.highestRate
+	}
 	next, _ := strconv.ParseUint(r.FormValue("from"), 10, 64)
 	for out := http.NewResponseController(w); ; {
-		entries, first, more := p.read(next)
+		entries, first, more := p.read(rate, next)
 		if next = first; more == nil {
-			entries = append(entries, entry{})
+			entries = append(entries, entry[[]byte]{})
 		}
 		// A write that fails makes the flush fail too.
 		_ = out.SetWriteDeadline(time.Now().Add(logLasts))
 		for _, e := range entries {
-			_ = binary.Write(w, binary.BigEndian, header{next, uint32(len(e.packets))})
-			_, _ = w.Write(e.packets)
+			_ = binary.Write(w, binary.BigEndian, header{next, uint32(len(e.value))})
+			_, _ = w.Write(e.value)
 			next++
 		}
 		if out.Flush() != nil || more == nil {

@@ -13,17 +13,21 @@ import (
 	"syscall"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"lockstep/internal/encoder/gateway"
 	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/timeline"
 )
 
 // maxEntry is above all that a remuxer can hold back.
 const maxEntry = 1 << 30
 
 // Fetch gives take the packets of whichever push with a wanted key is on air, until ctx ends. take must not keep the slice.
-// It calls ended after the last packets of a push that is known to be over.
-func (c *Client) Fetch(ctx context.Context, key gateway.Digest, take func([]byte), ended func()) {
-	for last := (source{}); ctx.Err() == nil; {
+// Their pictures are on the grid of the rate, unless that is zero. It calls ended after the last packets of a push that is known to be over.
+func (c *Client) Fetch(ctx context.Context, key gateway.Digest, rate timeline.Ratio, take func([]byte), ended func()) {
+	fetches, _ := lru.New[source, *fetch](maxPushes) // a push that is chosen again goes on from where it was
+	for ctx.Err() == nil {
 		c.mu.Lock()
 		state := c.keys[key]
 		if state == nil {
@@ -32,10 +36,11 @@ func (c *Client) Fetch(ctx context.Context, key gateway.Digest, take func([]byte
 		}
 		onAir, changed := state.onAir, state.changed
 		c.mu.Unlock()
-		if onAir != last {
-			f := fetch{Client: c, source: onAir, take: take, ended: ended}
+		if onAir != (source{}) {
+			fetches.ContainsOrAdd(onAir, &fetch{Client: c, source: onAir, rate: rate, take: take, ended: ended})
+			f, _ := fetches.Get(onAir)
 			f.run(ctx, changed)
-			last = onAir
+			f.buffer = nil
 		}
 		select {
 		case <-ctx.Done():
@@ -48,6 +53,7 @@ func (c *Client) Fetch(ctx context.Context, key gateway.Digest, take func([]byte
 type fetch struct {
 	*Client
 	source
+	rate   timeline.Ratio
 	take   func([]byte)
 	ended  func()
 	next   uint64
@@ -87,7 +93,7 @@ func (f *fetch) read(ctx context.Context) error {
 	defer cancel()
 	silence := time.AfterFunc(answerWithin, cancel) // a new connection finds a path that has come back sooner than TCP's retries would
 	defer silence.Stop()
-	response, err := f.call(ctx, http.MethodGet, f.peer, fmt.Sprintf("/pushes/%s?from=%d", f.id, f.next), nil)
+	response, err := f.call(ctx, http.MethodGet, f.peer, fmt.Sprintf("/pushes/%s?rate=%s&from=%d", f.id, f.rate, f.next), nil)
 	if err != nil {
 		return err
 	}

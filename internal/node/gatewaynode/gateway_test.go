@@ -139,12 +139,13 @@ func TestASenderIsHeldToItsBitrateAndToRealTime(t *testing.T) {
 }
 
 func TestAReaderThatFallsBehindHoldsNothingUp(t *testing.T) {
-	p, began := admitted(t, wanting(school)), time.Now()
+	var log recent[int]
+	began := time.Now()
 	for i := range 10 {
-		p.append([]byte{byte(i)}, began.Add(time.Duration(i)*time.Second))
+		log.add(i, began.Add(time.Duration(i)*time.Second))
 	}
 	for from, want := range map[uint64]uint64{0: 5, 7: 7, 99: 10} {
-		if entries, first, _ := p.read(from); first != want || len(entries) != 10-int(want) {
+		if entries, first := log.from(from); first != want || len(entries) != 10-int(want) {
 			t.Errorf("from %d it gives %d entries from %d", from, len(entries), first)
 		}
 	}

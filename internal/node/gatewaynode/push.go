@@ -5,17 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"lockstep/internal/encoder/gateway"
+	"lockstep/internal/media/timeline"
 )
 
 const (
-	// maxBitrate is the most that is read of one push, after a burst of maxBurst bytes.
+	// maxBitrate is the most that is read or made of one push, after a burst of maxBurst bytes.
 	maxBitrate, maxBurst = 60_000_000, 16 << 20
 	// maxAhead is how far a sender may run ahead of real time. ffmpeg starts with the 5 s of a live source that it has probed.
 	maxAhead = 8 * time.Second
@@ -23,16 +23,15 @@ const (
 	maxBehind = time.Minute
 	// clockError is how much faster than ours a sender's clock may run, as one part in so many.
 	clockError = 2000
-	// logLasts is how long packets can be fetched. In that time an encoder hears of a new push, or calls again after a break.
-	logLasts = 4 * time.Second
 )
 
 var errNoPictures = errors.New("it brought no pictures")
 
-// push is one sender's connection. Its goroutine owns the remuxer, and encoders read its log, each at its own pace.
+// push is one sender's connection. Its goroutine owns the remuxer, and encoders read its feeds, each at its own pace.
 type push struct {
 	id, channel string
 	key         gateway.Digest
+	highestRate timeline.Ratio // of the channels that had its key when it began
 	ctx         context.Context
 	end         context.CancelCauseFunc
 	announce    func(gateway.Digest)
@@ -46,20 +45,29 @@ type push struct {
 
 	mu      sync.Mutex
 	sender  gateway.Sender
-	readyAt time.Time // when its first packets were logged
-	log     []entry
-	first   uint64        // the number of the oldest entry
-	grew    chan struct{} // closed, and replaced, at each change
+	readyAt time.Time     // when its first items were logged
+	resumed time.Duration // see gateway.Notice
+	items   recent[[]gateway.Item]
+	feeds   map[timeline.Ratio]*feed // for each rate that an encoder has asked for
+	grew    chan struct{}            // closed, and replaced, at each change
 }
 
-type entry struct {
-	at      time.Time
-	packets []byte
+// feed is a push as the channels of one rate get it. It is made here so that every site has the same bytes, whenever it starts to read.
+type feed struct {
+	*gateway.Feed
+	packets recent[[]byte]
+}
+
+func (f *feed) add(items []gateway.Item, at time.Time) {
+	if packets := f.Packets(items); packets != nil {
+		f.packets.add(packets, at)
+	}
 }
 
 func newPush(ctx context.Context, id string, want gateway.Want, sender gateway.Sender, announce func(gateway.Digest)) *push {
-	p := &push{id: id, channel: want.Channel, key: want.Key, announce: announce, sender: sender, grew: make(chan struct{})}
-	p.sender.Heard, p.remuxer, p.bytes = sender.Began, gateway.NewRemuxer(want.Rate), rate.NewLimiter(maxBitrate/8, maxBurst)
+	p := &push{id: id, channel: want.Channel, key: want.Key, highestRate: want.Rate, announce: announce, sender: sender, grew: make(chan struct{})}
+	p.sender.Heard, p.remuxer, p.bytes = sender.Began, gateway.NewRemuxer(), rate.NewLimiter(maxBitrate/8, maxBurst)
+	p.feeds = map[timeline.Ratio]*feed{}
 	p.ctx, p.end = context.WithCancelCause(ctx)
 	return p
 }
@@ -70,33 +78,44 @@ func (p *push) passOn(received int) error {
 	if p.played == 0 {
 		p.dueAt = now
 	}
-	if packets := p.remuxer.Take(); packets != nil && p.append(packets, now) {
+	items, made := p.remuxer.Take(), 0
+	for _, it := range items {
+		made += it.Size()
+	}
+	if items != nil && p.append(items, now) {
 		p.announce(p.key)
 	}
 	if played > 0 {
 		p.mu.Lock()
+		if now.Sub(p.sender.Heard) >= gateway.YieldAfter {
+			p.resumed = now.Sub(p.readyAt)
+		}
 		p.sender.Heard, p.sender.Media = now, p.remuxer.Media()
 		p.mu.Unlock()
 		p.played += played
 		p.dueAt = now.Add(max(p.dueAt.Sub(now), -maxBehind) + played - played/clockError)
 	}
-	return p.bytes.WaitN(p.ctx, min(received, maxBurst))
+	for owed := max(received, made); owed > 0; owed -= maxBurst {
+		if err := p.bytes.WaitN(p.ctx, min(owed, maxBurst)); err != nil {
+			return err
+		}
+	}
+	return p.ctx.Err()
 }
 
 // overrun returns for how long the sender would have to wait to be within maxAhead of real time.
 func (p *push) overrun() time.Duration { return max(time.Until(p.dueAt), maxAhead) - maxAhead }
 
-// append reports whether the packets are the first.
-func (p *push) append(packets []byte, now time.Time) (areFirst bool) {
+// append reports whether the items are the first.
+func (p *push) append(items []gateway.Item, now time.Time) (areFirst bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if areFirst = p.readyAt.IsZero(); areFirst {
 		p.readyAt, p.sender.Heard = now, now
 	}
-	p.log = append(p.log, entry{now, packets})
-	for now.Sub(p.log[0].at) > logLasts {
-		p.log[0] = entry{}
-		p.log, p.first = p.log[1:], p.first+1
+	p.items.add(items, now)
+	for _, f := range p.feeds {
+		f.add(items, now)
 	}
 	p.wakeReaders()
 	return areFirst
@@ -120,8 +139,8 @@ func (p *push) finish(err error) error {
 		cause = errors.New("the sender closed it")
 	}
 	p.remuxer.Finish()
-	if packets := p.remuxer.Take(); packets != nil {
-		p.append(packets, time.Now())
+	if items := p.remuxer.Take(); items != nil {
+		p.append(items, time.Now())
 	}
 	defer p.announce(p.key)
 	p.mu.Lock()
@@ -134,21 +153,30 @@ func (p *push) finish(err error) error {
 func (p *push) notice() gateway.Notice {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	n := gateway.Notice{ID: p.id, Key: p.key, Silent: time.Since(p.sender.Heard), Sender: p.sender}
+	n := gateway.Notice{ID: p.id, Key: p.key, Silent: time.Since(p.sender.Heard), Resumed: p.resumed, Sender: p.sender}
 	if !p.readyAt.IsZero() {
 		n.Age = max(time.Since(p.readyAt), 1)
 	}
 	return n
 }
 
-// read returns the entries from a number on, or from the oldest if that has gone, and the number of the first.
-// more is closed when there are others, and is nil if there never will be.
-func (p *push) read(from uint64) (entries []entry, first uint64, more <-chan struct{}) {
+// read returns a feed's entries from a number on, or from the oldest if that has gone, and the number of the first.
+// more is closed when there may be others, and is nil if there never will be.
+func (p *push) read(rate timeline.Ratio, from uint64) (entries []entry[[]byte], first uint64, more <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	first = min(max(from, p.first), p.first+uint64(len(p.log)))
+	rate.Den = max(rate.Den, 1) // zero has two spellings
+	f := p.feeds[rate]
+	if f == nil {
+		f = &feed{Feed: gateway.NewFeed(rate), packets: recent[[]byte]{first: p.items.first}}
+		for _, e := range p.items.entries {
+			f.add(e.value, e.at)
+		}
+		p.feeds[rate] = f
+	}
 	if p.sender.Ended == "" {
 		more = p.grew
 	}
-	return slices.Clone(p.log[first-p.first:]), first, more
+	entries, first = f.packets.from(from)
+	return entries, first, more
 }

@@ -19,10 +19,7 @@ func (f *Feeds) wantPushes(now time.Time) {
 	for _, running := range f.running {
 		for address, r := range running.receivers {
 			want := gateway.Want{Key: running.keyOf(address), Channel: running.cfg.Name, Ended: r.isOver(now), Site: f.Site, Alone: running.IsAlone()}
-			if running.cfg.Feed.Conceal {
-				want.Rate = running.cfg.FinestGrid().Rate
-			}
-			if want.Key != "" {
+			if want.Rate = running.steadyRate(); want.Key != "" {
 				wants = append(wants, want)
 			}
 		}
@@ -41,6 +38,14 @@ func (f *feed) keyOf(address config.FeedAddress) gateway.Digest {
 	return ""
 }
 
+// steadyRate returns that on whose grid the gateway is to put the channel's pictures, or zero to leave them as they are.
+func (f *feed) steadyRate() timeline.Ratio {
+	if !f.cfg.Feed.Conceal {
+		return timeline.Ratio{}
+	}
+	return f.cfg.FinestGrid().Rate
+}
+
 // fetchPush does for a push what subscribe does for an address.
 func (f *Feeds) fetchPush(to *feed, r *receiver) {
 	key := to.keyOf(r.address)
@@ -57,7 +62,7 @@ func (f *Feeds) fetchPush(to *feed, r *receiver) {
 			do(timeline.Now())
 		}
 	}
-	go f.Pushes.Fetch(ctx, key,
+	go f.Pushes.Fetch(ctx, key, to.steadyRate(),
 		func(p []byte) { locked(func(now timeline.Instant) { to.Receive(r.address, p, now) }) },
 		func() { locked(func(now timeline.Instant) { to.End(r.address, now) }) })
 }
