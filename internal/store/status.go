@@ -145,6 +145,7 @@ func (ch *channel) status() ChannelStatus {
 	status.VotersFrom = max(ch.Cfg.First, ch.voters.VoterSets().Last().From)
 	status.Feeds = ch.feedsStatus()
 	status.Keys = ch.keys.Status()
+	status.Record = ch.report.Deliveries(ch.comparison.Spells())
 	status.Spells = evidence.Current(ch.comparison.Spells(), status.Now, ch.Cfg.Slots(1))
 	return status
 }

@@ -12,6 +12,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/holdings"
+	"lockstep/internal/store/supply"
 )
 
 // fedWithin is how many segments old a site's newest complete copy may be, for its encoder to count as
@@ -29,6 +30,7 @@ type standing struct {
 	unsaved           bool          // its encoder has lately sent copies that the store could not keep
 	restarting        bool          // its encoder has ended, and no slot that began since has been delivered
 	now, delivered    timeline.Slot // as its store says
+	uncovered         string        // what the other sites' encoders would not make up for; see weighCover
 }
 
 // standings is every site's part in a channel. It is zero for one that has ended, and is in an archive.
@@ -52,6 +54,7 @@ func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got an
 	if c.ended && !slices.ContainsFunc(votes, func(v vote) bool { return v.Archived < v.Top }) && held.SurvivesAnySite() {
 		return
 	}
+	var records [outcome.Sites]supply.Record
 	for site := range outcome.Site(outcome.Sites) {
 		// A site has two stores for a channel only around a move, and hashing them all is slow.
 		own := slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return v.site != cluster.Sites[site].Name })
@@ -62,7 +65,10 @@ func (c *Channel) weighSites(cluster *config.Cluster, ch *config.Channel, got an
 			v = own[max(0, slices.IndexFunc(own, func(o vote) bool { return o.node == v.node }))]
 		}
 		c.sites[site] = standingOf(v, ch, got)
-		c.sites[site].tiebreaker = cluster.Sites[site].Tiebreaker
+		c.sites[site].tiebreaker, records[site] = cluster.Sites[site].Tiebreaker, v.Record
+	}
+	if !c.ended {
+		c.sites.weighCover(ch, records)
 	}
 	for i := range c.sites {
 		for j, other := range c.sites {
@@ -192,6 +198,9 @@ func needed(site outcome.Site, channels []Channel) string {
 			case s.repairing:
 				return fmt.Sprintf("segments of %s could be out of reach: %s is still fetching them", ch.Name, s.store)
 			}
+		}
+		if own.uncovered != "" {
+			return ch.Name + " " + own.uncovered
 		}
 		if own.unsaved && !ch.sites.anyFed() && !ch.ended {
 			return fmt.Sprintf("%s would lose its only input, whose copies %s cannot save", ch.Name, own.store)

@@ -15,6 +15,7 @@ import (
 	"lockstep/internal/protocol/voterset"
 	"lockstep/internal/store/evidence"
 	"lockstep/internal/store/keyring"
+	"lockstep/internal/store/supply"
 )
 
 // Status is a store's account of itself.
@@ -90,6 +91,7 @@ type ChannelStatus struct {
 	// UnconfirmedJump is how far the time of the only site with input has jumped ahead, while this one waits for the skipped slots.
 	UnconfirmedJump time.Duration `json:"unconfirmed_jump_ns,omitempty"`
 
+	Record supply.Record    `json:"record,omitzero"`
 	Keys   keyring.Status   `json:"keys,omitzero"`
 	Feeds  *anchor.Status   `json:"feeds,omitempty"`
 	Spells []evidence.Spell `json:"spells,omitempty"` // those that are going on

@@ -58,6 +58,7 @@ type Track struct {
 	begun       timeline.Slot // the last slot whose upload began on time
 	begunLate   timeline.Slot // the same, within two segments; it differs only with parts
 	delivered   timeline.Slot
+	record      Record
 	incompletes incompletes
 }
 

@@ -70,6 +70,7 @@ func (t *Track) EndUpload(n timeline.Slot) { *t.upload(n) = upload{} }
 // NoteDelivered ends an upload that has given a complete copy.
 func (t *Track) NoteDelivered(n timeline.Slot) {
 	t.EndUpload(n)
+	t.noteInRecord(n)
 	if n >= t.delivered {
 		t.delivered = n + 1
 	}
