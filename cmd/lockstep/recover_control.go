@@ -127,7 +127,7 @@ func (c *recoverCmd) printRebuilt(done controlnode.Recovered) {
 	}
 	fmt.Println("control log: if a match that was recorded is lost or has its old start or tracks, book or change it again as an admin, with the keys that it had and an `end` that has passed")
 	if len(done.DoubtfulSecrets) > 0 {
-		fmt.Printf("control log: no node in reach has all the passphrases, stream ids and key servers' queries of these, so set them again: %s\n", strings.Join(done.DoubtfulSecrets, ", "))
+		fmt.Printf("control log: no node in reach has all the passphrases, stream ids, stream keys, webhooks' secrets and URLs' queries of these, so set them again: %s\n", strings.Join(done.DoubtfulSecrets, ", "))
 	}
 	if len(done.Behind) > 0 {
 		fmt.Printf("control log: earlier changes may be lost too in these groups, of which no node has a whole share that new: %s\n", strings.Join(done.Behind, ", "))

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -228,7 +227,7 @@ func (c *call) validate(s step, dryRun bool) (a attempt) {
 	}
 	if receipt != nil {
 		if earlier := a.draft.Receipt(receipt.Key); earlier != nil {
-			a.reply, a.err = repeat(earlier, receipt)
+			a.reply, a.err = c.repeat(earlier, receipt)
 			a.extensions, a.prolonged = earlier.Extensions, earlier.Prolonged
 			return a
 		}
@@ -281,41 +280,8 @@ func (c *call) validate(s step, dryRun bool) (a attempt) {
 		if a.reply.unchanged = a.change == nil; a.reply.unchanged {
 			a.change, a.release = a.draft.Unchanged(), func() {}
 		}
-		receipt.Answer = document.Of(keptReply{document.Of(a.reply.body), a.reply.etag, a.reply.tagWithRevision, a.reply.unchanged})
+		receipt.Answer = document.Of(keptReply{a.draft.AbridgePicture(document.Of(a.reply.body)), a.reply.etag, a.reply.tagWithRevision, a.reply.unchanged})
 		a.change.Receipt, receipt.Extensions, receipt.Prolonged = receipt, a.extensions, a.prolonged
 	}
 	return a
-}
-
-// receipt returns what identifies the request, or nil if it has no Idempotency-Key.
-func (c *call) receipt() (*state.Receipt, error) {
-	key := c.request.Header.Get("Idempotency-Key")
-	switch {
-	case key == "":
-		return nil, nil
-	case len(key) > MaxKey || strings.ContainsFunc(key, func(r rune) bool { return r < ' ' || r > '~' }):
-		return nil, malformed("an Idempotency-Key has at most %d characters, of printable ASCII", MaxKey)
-	}
-	request := fmt.Sprintln(c.request.Method, c.request.URL.RequestURI(), c.request.Header.Values("If-Match")) + string(c.body)
-	return &state.Receipt{Key: c.user.Name + " " + key, Request: draft.Digest(document.Document(request))}, nil
-}
-
-// keptReply is a reply as a receipt has it.
-type keptReply struct {
-	Body            document.Document `json:"body"`
-	ETag            string            `json:"etag,omitempty"`
-	TagWithRevision bool              `json:"tag_with_revision,omitempty"`
-	Unchanged       bool              `json:"unchanged,omitempty"`
-}
-
-func repeat(earlier, receipt *state.Receipt) (reply, error) {
-	if earlier.Request != receipt.Request {
-		return reply{}, failure{http.StatusUnprocessableEntity, "this Idempotency-Key was used for another request"}
-	}
-	var kept keptReply
-	err := json.Unmarshal([]byte(earlier.Answer), &kept)
-	if kept.TagWithRevision {
-		kept.ETag = tagOf(earlier.Revision)
-	}
-	return reply{body: kept.Body, etag: kept.ETag, revision: earlier.Revision, unchanged: kept.Unchanged}, err
 }

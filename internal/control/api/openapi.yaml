@@ -20,7 +20,7 @@ info:
 
 
     At each member, a user may make 2000 calls a second and have 1024 under way. A body has at most 256 KiB, or 64 MiB for
-    the two calls that change many channels. The history keeps the last 500000 events, and the last 100000 idempotency keys are remembered.
+    the two calls that change many channels. The history keeps the last 500000 events, within 128 MiB. The last 100000 idempotency keys are remembered, and the last 64 MiB of their answers.
 security: [{certificate: []}]
 
 paths:

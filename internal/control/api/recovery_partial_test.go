@@ -10,6 +10,8 @@ import (
 	"lockstep/internal/control/follower"
 	"lockstep/internal/control/raftlog/chain"
 	"lockstep/internal/control/state"
+	"lockstep/internal/plan/config"
+	"lockstep/internal/plan/document"
 )
 
 func (c *cluster) copyOf(node string) follower.Copy {
@@ -86,5 +88,25 @@ func TestABorrowedShareEndsAChannelThatHasStartedAndAnEncodersDoesNot(t *testing
 		if got != want || c.plan().Channel("news").Stage != state.Active {
 			t.Errorf("by the share of %s, final is %s and news is %s", node, got, c.plan().Channel("news").Stage)
 		}
+	}
+}
+
+func TestARecoveryTakesAWebhookWhoseSecretNobodyHas(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	var encoder follower.Copy
+	c.loseLog(func() {
+		c.admin().expect(200, "PATCH /v1/settings", `{"webhooks": {"scheduler": {"url": "https://example.com/?token=t", "secret": "whsec_`+strings.Repeat("A", 32)+`"}}}`)
+		encoder = c.copyOf("a-encoder-0")
+	})
+	for i, item := range encoder.Items {
+		encoder.Items[i].Value = []byte(document.Of(document.WithText(document.Document(item.Value).Value(), config.WithoutSecrets)))
+	}
+	shares := draft.Shares{Partial: map[string]follower.Copy{"a-encoder-0": encoder}}
+	doubtful := shares.JoinSecrets(c.plan(), nil)
+	c.recoverFrom(shares)
+	nodes, err := c.plan().Topology().Parsed()
+	c.must(err)
+	if nodes.Nodes().Webhooks["scheduler"].Key() == nil || !slices.Contains(doubtful, state.TopologyKey) {
+		t.Errorf("the webhooks are %v, and the operator is told of %v", nodes.Nodes().Webhooks, doubtful)
 	}
 }

@@ -24,7 +24,7 @@ func (d *Draft) keepEarlier(e *edit) {
 		e.next.Earlier = nil
 	case e.was != nil && (e.is == nil || e.is.Fingerprint() != e.was.Fingerprint() || len(e.is.Tracks) < len(e.was.Tracks)):
 		replaced := *e.record
-		replaced.Earlier, replaced.Removals = nil, nil
+		replaced.Keys, replaced.Earlier, replaced.Removals = withoutPicture(replaced.Keys), nil, nil
 		e.next.Earlier = append(slices.Clone(e.next.Earlier), &replaced)
 	}
 }

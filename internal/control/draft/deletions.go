@@ -13,7 +13,7 @@ func (d *Draft) keepRecording(e *edit) {
 	if e.was == nil || !d.hasStarted(e.was) || wasPutBack(e.record) { // the keys of one that was put back may be wrong
 		return
 	}
-	e.next.Recorded = &state.Channel{Name: e.record.Name, Stage: state.Archived, Keys: e.record.Keys, Ladders: e.record.Ladders}
+	e.next.Recorded = &state.Channel{Name: e.record.Name, Stage: state.Archived, Keys: withoutPicture(e.record.Keys), Ladders: e.record.Ladders}
 }
 
 // checkRightsOutlast refuses a deletion that would cut a hold's notice short, and notes the takedowns that must be erased first.

@@ -96,6 +96,9 @@ func (d *Draft) needAdmin(step string) {
 }
 
 func (d *Draft) note(action string, kind document.Kind, name string, change document.Document) {
+	if kind == document.Channel && action != lose { // what is lost is nowhere else
+		change = d.AbridgePicture(change)
+	}
 	d.change.Events = append(d.change.Events, &state.Event{Action: action, Kind: kind, Name: name, Change: change})
 }
 

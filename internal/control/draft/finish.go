@@ -16,9 +16,6 @@ import (
 	"lockstep/internal/plan/document"
 )
 
-// MaxRecords bounds the channels that the plan remembers: active, archived and deleted.
-const MaxRecords = 1_000_000
-
 // finishChannels validates every edit, and adds those that change something. old is nil for a plan's first entry.
 func (d *Draft) finishChannels(old, next *config.Topology) error {
 	var edits []*edit
@@ -69,7 +66,10 @@ func (d *Draft) finishChannels(old, next *config.Topology) error {
 		d.noteChange(document.Channel, e.next.Name, e.before().Keys, e.next.Keys)
 	}
 	d.followPlan(edits, next.Nodes())
-	return nil
+	if old == nil {
+		return nil
+	}
+	return d.checkRecordsFit(edits)
 }
 
 // before returns the channel's record, or that of a deleted one.

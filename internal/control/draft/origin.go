@@ -70,7 +70,7 @@ func (d *Draft) eventsOf(key string) (events []*state.Event) {
 	for _, e := range d.state.History(kind, name, 0) {
 		setsKeys := slices.Contains([]string{"create", "change", "adopt", "archive"}, e.Action) && e.Change != ""
 		if e.Name == name && (setsKeys || e.Action == "delete") {
-			events = append(events, e)
+			events = append(events, d.withPicture(e))
 		}
 	}
 	if kind == document.Channel || kind == document.Ladder {
@@ -83,6 +83,23 @@ func (d *Draft) eventsOf(key string) (events []*state.Event) {
 	}
 	slices.SortStableFunc(events, func(a, b *state.Event) int { return cmp.Compare(a.Revision, b.Revision) })
 	return events
+}
+
+// withPicture gives an event its picture back, if the plan or the file has it. Any other differs from both, as its digest does.
+func (d *Draft) withPicture(e *state.Event) *state.Event {
+	if e.Kind != document.Channel || !hasPicture(e.Change) {
+		return e
+	}
+	var versions []document.Document
+	if record := d.state.Channel(e.Name); record != nil {
+		versions = append(versions, record.Keys)
+	}
+	if d.file != nil {
+		versions = append(versions, d.file.Channels[e.Name])
+	}
+	whole := *e
+	whole.Change = RestorePicture(e.Change, versions...)
+	return &whole
 }
 
 // after returns what an event makes of a value.

@@ -2,7 +2,6 @@ package draft
 
 import (
 	"cmp"
-	"crypto/rand"
 	"slices"
 	"strings"
 
@@ -55,7 +54,7 @@ func joinSecrets(item follower.Item, copies []follower.Item, earlier []document.
 	for _, other := range earlier {
 		value = withPassphrasesOf(value, other)
 	}
-	return document.Document(strings.ReplaceAll(string(value), config.HiddenPassphrase, "lost-"+rand.Text())), sure
+	return document.Document(config.WithRandomSecrets(string(value))), sure
 }
 
 // earlierValues returns what the state and the file have of an item, in an item's form.

@@ -44,7 +44,7 @@ func AnswerFrom(plan *state.State, q Question) Answer {
 		return a
 	}
 	events := plan.History("", "", q.After)
-	a.AllChanged = len(events) > maxEvents
+	a.AllChanged = len(events) > maxEvents || !plan.RemembersAllAfter(q.After)
 	for i := 0; i < len(events) && !a.AllChanged; i++ {
 		a.Changed, a.AllChanged = append(a.Changed, events[i].Name), events[i].Kind != document.Channel
 	}

@@ -141,32 +141,55 @@ func (m *Member) founders(members []string, reports map[string]membership.Report
 func (m *Member) fetchNewest(ctx context.Context, reports map[string]membership.Report, images map[string][]byte, done *Recovered) ([]byte, error) {
 	states := maps.Clone(reports)
 	maps.DeleteFunc(states, func(_ string, r membership.Report) bool { return r.Applied == chain.Position{} })
-	for name, content := range images {
+	for name := range images {
 		_, taken := reports[name]
 		if taken {
 			return nil, fmt.Errorf("the image %s has the name of a member", name)
 		}
-		err := readImage(bytes.NewReader(content), func(head imageHead, _ io.Reader) error {
-			states[name] = head.report()
-			if !head.header().IsOf(m.Cluster) {
-				return fmt.Errorf("it is a copy of another cluster's plan, whose id is %.80s", head.Cluster)
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
 	}
-	if len(states) == 0 {
-		return nil, nil
+	err := describeImages(m.Cluster, images, states)
+	if err != nil || len(states) == 0 {
+		return nil, err
 	}
-	done.From = slices.MaxFunc(slices.Sorted(maps.Keys(states)), func(a, b string) int { return membership.CompareStates(states[a], states[b]) })
+	done.From = newestOf(states)
 	done.Base = states[done.From].Applied
 	content, given := images[done.From]
 	if given {
 		return content, nil
 	}
 	return Call(ctx, m.client, http.MethodGet, done.From, imagePath, nil)
+}
+
+// NewestImage returns the only one of some images that a recovery can use, or none if there are none.
+func NewestImage(cluster string, images map[string][]byte) (map[string][]byte, error) {
+	states := map[string]membership.Report{}
+	err := describeImages(cluster, images, states)
+	if err != nil || len(states) == 0 {
+		return nil, err
+	}
+	name := newestOf(states)
+	return map[string][]byte{name: images[name]}, nil
+}
+
+// describeImages fails unless each is whole, and the cluster's own.
+func describeImages(cluster string, images map[string][]byte, into map[string]membership.Report) error {
+	for name, content := range images {
+		err := readImage(bytes.NewReader(content), func(head imageHead, _ io.Reader) error {
+			into[name] = head.report()
+			if !head.header().IsOf(cluster) {
+				return fmt.Errorf("it is a copy of another cluster's plan, whose id is %.80s", head.Cluster)
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func newestOf(states map[string]membership.Report) string {
+	return slices.MaxFunc(slices.Sorted(maps.Keys(states)), func(a, b string) int { return membership.CompareStates(states[a], states[b]) })
 }
 
 // found replaces the member's folder by the first of a new generation. Until the last step the old one is untouched.

@@ -73,6 +73,20 @@ func TestRecoveryStartsFromAnImageWhenEveryMemberIsLost(t *testing.T) {
 	})
 }
 
+func TestOnlyTheNewestImageNeedBeSent(t *testing.T) {
+	logtest.Run(t, witnesses, func(c *logtest.Cluster) {
+		images := map[string][]byte{}
+		for _, region := range []string{"west", "east", "north"} {
+			c.Change("a", "k="+region)
+			images[region] = imageOf(c, "a")
+		}
+		sent, err := raftlog.NewestImage(c.Node("a").Cluster, images)
+		if err != nil || len(sent) != 1 || sent["north"] == nil {
+			t.Errorf("it sends %d images, and says %v", len(sent), err)
+		}
+	})
+}
+
 func TestRecoveryIsRefusedWithAQuorumOrWithoutAMajorityOfStores(t *testing.T) {
 	logtest.Run(t, nil, func(c *logtest.Cluster) {
 		c.Settle(all...)

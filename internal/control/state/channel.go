@@ -91,6 +91,18 @@ type Channel struct {
 // Exists reports whether there is a record, and it is not of a deleted channel.
 func (ch *Channel) Exists() bool { return ch != nil && ch.Stage != Deleted }
 
+// Bytes returns the size of its keys, with those of the records inside it. A nil record has none.
+func (ch *Channel) Bytes() int {
+	if ch == nil {
+		return 0
+	}
+	size := len(ch.Keys) + ch.Lost.Bytes() + ch.Recorded.Bytes()
+	for _, earlier := range ch.Earlier {
+		size += earlier.Bytes()
+	}
+	return size
+}
+
 // Read returns the channel as nodes use it.
 func (ch *Channel) Read(t *config.Topology) (*config.Channel, error) {
 	if ch.Stage == Archived {
@@ -145,6 +157,7 @@ func (s *contents) indexChannel(ch *Channel) {
 	if !replaced {
 		was = new(Channel)
 	}
+	s.channelBytes += ch.Bytes() - was.Bytes()
 	if ch.Stage != Active {
 		s.inactiveRevision = max(s.inactiveRevision, ch.Revision)
 	}
@@ -182,4 +195,11 @@ func (s *State) ChannelCount() (active, all int) {
 		active = len(t.members)
 	}
 	return active, s.channels.Len()
+}
+
+// ChannelBytes returns the sum of all records' Bytes.
+func (s *State) ChannelBytes() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.channelBytes
 }

@@ -9,8 +9,12 @@ import (
 	"lockstep/internal/plan/document"
 )
 
-// MaxHistory is how many events are kept. Older ones are dropped.
-const MaxHistory = 500_000
+const (
+	// MaxHistory is how many events are kept. Older ones are dropped.
+	MaxHistory = 500_000
+	// MaxHistoryBytes likewise bounds their changes.
+	MaxHistoryBytes = 128 << 20
+)
 
 // Event says what a change did to one thing.
 type Event struct {
@@ -32,18 +36,40 @@ func subject(kind document.Kind, name string) string {
 type history struct {
 	events    []*Event
 	bySubject map[string][]*Event
+	bytes     int // of the events' changes
+	cutBytes  int // of those that are cut off, and that the slices' arrays may still point to
+	// cutThrough is the revision of the last event that was dropped for its bytes.
+	cutThrough uint64
 }
 
 func (h *history) add(e *Event) {
 	key := subject(e.Kind, e.Name)
-	h.events, h.bySubject[key] = append(h.events, e), append(h.bySubject[key], e)
-	if len(h.events) <= MaxHistory {
-		return
+	h.events, h.bySubject[key], h.bytes = append(h.events, e), append(h.bySubject[key], e), h.bytes+len(e.Change)
+	if len(h.events) > MaxHistory {
+		h.dropOldest()
 	}
-	oldest := subject(h.events[0].Kind, h.events[0].Name)
-	h.events, h.bySubject[oldest] = h.events[1:], h.bySubject[oldest][1:]
-	if len(h.bySubject[oldest]) == 0 {
-		delete(h.bySubject, oldest)
+}
+
+func (h *history) dropOldest() {
+	oldest := h.events[0]
+	key := subject(oldest.Kind, oldest.Name)
+	h.events, h.bySubject[key] = h.events[1:], h.bySubject[key][1:]
+	if len(h.bySubject[key]) == 0 {
+		delete(h.bySubject, key)
+	}
+	h.bytes, h.cutBytes = h.bytes-len(oldest.Change), h.cutBytes+len(oldest.Change)
+	if h.cutBytes > MaxHistoryBytes/4 {
+		h.events, h.cutBytes = slices.Clone(h.events), 0
+		for key, events := range h.bySubject {
+			h.bySubject[key] = slices.Clone(events)
+		}
+	}
+}
+
+func (h *history) keepToBytes() {
+	for h.bytes > MaxHistoryBytes {
+		h.cutThrough = h.events[0].Revision
+		h.dropOldest()
 	}
 }
 
@@ -60,6 +86,8 @@ func (s *State) History(kind document.Kind, name string, after uint64) []*Event 
 
 // RemembersAllAfter reports whether History has every event after a revision.
 func (s *State) RemembersAllAfter(revision uint64) bool {
-	events := s.History("", "", 0)
-	return len(events) < MaxHistory || events[0].Revision <= revision
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	h := &s.history
+	return h.cutThrough <= revision && (len(h.events) < MaxHistory || h.events[0].Revision <= revision)
 }

@@ -7,15 +7,19 @@ import (
 	"lockstep/internal/plan/document"
 )
 
-// MaxReceipts is how many of the latest receipts are kept.
-const MaxReceipts = 100_000
+const (
+	// MaxReceipts is how many of the latest receipts are kept.
+	MaxReceipts = 100_000
+	// MaxAnswerBytes bounds the latest of those, which are whole. Of the others it is only known that the request was carried out.
+	MaxAnswerBytes = 64 << 20
+)
 
 // Receipt records that a request with an idempotency key was carried out. A repeat of it then changes nothing, even if others
 // have changed the same thing since.
 type Receipt struct {
 	Key      string            `json:"key"`              // the user's name and the request's key
 	Request  string            `json:"request"`          // a digest of what was asked
-	Answer   document.Document `json:"answer,omitempty"` // if it cannot be read from the state again
+	Answer   document.Document `json:"answer,omitempty"` // empty once it is forgotten
 	Revision uint64            `json:"revision,omitempty"`
 	// Extensions has, by channel, the end that its stores must have taken before Answer is true.
 	Extensions map[string]timeline.Slot `json:"extensions,omitempty"`
@@ -34,6 +38,7 @@ type receipts struct {
 	inOrder []*Receipt
 	ends    []int // the running total of their sizes
 	byKey   map[string]*Receipt
+	bare    int // how many of the oldest are known to have lost their answers
 }
 
 func (r *receipts) add(receipt *Receipt) {
@@ -48,7 +53,19 @@ func (r *receipts) add(receipt *Receipt) {
 	r.inOrder, r.byKey[receipt.Key] = append(r.inOrder, receipt), receipt
 	if len(r.inOrder) > MaxReceipts {
 		delete(r.byKey, r.inOrder[0].Key)
-		r.inOrder, r.ends = r.inOrder[1:], r.ends[1:]
+		r.inOrder[0] = nil
+		r.inOrder, r.ends, r.bare = r.inOrder[1:], r.ends[1:], max(r.bare-1, 0)
+	}
+}
+
+// forgetAnswers keeps to MaxAnswerBytes. It goes only by the sizes of later receipts, which are whole, so a restored state does the same.
+func (r *receipts) forgetAnswers() {
+	for ; r.bare < len(r.inOrder) && r.ends[len(r.ends)-1]-r.ends[r.bare] >= MaxAnswerBytes; r.bare++ {
+		whole := r.inOrder[r.bare]
+		bare := &Receipt{Key: whole.Key, Request: whole.Request, Revision: whole.Revision, Groups: whole.Groups}
+		if r.inOrder[r.bare] = bare; r.byKey[bare.Key] == whole {
+			r.byKey[bare.Key] = bare
+		}
 	}
 }
 
@@ -62,9 +79,10 @@ func (r *receipts) firstShared(count int) int {
 	return sort.Search(count, func(i int) bool { return r.ends[count-1]-r.ends[i] < SharedReceiptBytes })
 }
 
-// forgotShared reports whether some of those that shares had at a revision may no longer be kept.
+// forgotShared reports whether some of those that shares had at a revision may no longer be kept, or kept whole.
 func (r *receipts) forgotShared(revision uint64) bool {
-	return len(r.inOrder) == MaxReceipts && r.firstShared(r.countAt(revision)) == 0
+	first := r.firstShared(r.countAt(revision))
+	return len(r.inOrder) == MaxReceipts && first == 0 || first < r.bare
 }
 
 // Receipt returns the one with that key, or nil.

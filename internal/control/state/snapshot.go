@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -36,7 +37,8 @@ type snapshotHead struct {
 	Receipts int `json:"receipts"`
 	Events   int `json:"events"`
 
-	LaddersRevision uint64 `json:"ladders_revision,omitempty"`
+	LaddersRevision   uint64 `json:"ladders_revision,omitempty"`
+	HistoryCutThrough uint64 `json:"history_cut_through,omitempty"`
 
 	Lives    map[string]Life    `json:"lives,omitempty"`
 	Backlogs map[string]Backlog `json:"backlogs,omitempty"`
@@ -46,7 +48,7 @@ type snapshotHead struct {
 func (s *State) Snapshot() func(io.Writer) error {
 	s.mu.Lock() // cloning a tree writes to it
 	defer s.mu.Unlock()
-	channels, receipts, events := s.channels.Clone(), s.receipts.inOrder, s.history.events
+	channels, receipts, events := s.channels.Clone(), slices.Clone(s.receipts.inOrder), s.history.events
 	head := snapshotHead{
 		Version: snapshotVersion, Revision: s.revision, Topology: s.topology, Ladders: maps.Clone(s.ladders), Takedowns: maps.Clone(s.takedowns),
 		Revoked: s.revoked, Applied: s.applied.clone(), PausedUntil: s.pausedUntil, Tags: make(map[string]uint64, len(s.tags)),
@@ -54,7 +56,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	}
 	head.Inactive, head.Dropped = s.inactive.clone(), maps.Clone(s.dropped)
 	head.Lives, head.Backlogs = maps.Clone(s.lives), maps.Clone(s.backlogs)
-	head.Archives, head.LaddersRevision = s.archives, s.laddersRevision
+	head.Archives, head.LaddersRevision, head.HistoryCutThrough = s.archives, s.laddersRevision, s.history.cutThrough
 	head.Archives.Catalog = s.archives.Catalog.Clone()
 	for name, t := range s.tags {
 		head.Tags[name] = t.revision
@@ -118,7 +120,7 @@ func readSnapshot(decoder *json.Decoder) (*contents, error) {
 		}
 	}
 	s := emptyContents()
-	s.archives, s.laddersRevision = head.Archives, head.LaddersRevision
+	s.archives, s.laddersRevision, s.history.cutThrough = head.Archives, head.LaddersRevision, head.HistoryCutThrough
 	s.revision, s.topology, s.revoked, s.pausedUntil = head.Revision, head.Topology, head.Revoked, head.PausedUntil
 	s.applied.add(&head.Applied, head.Applied.Revision)
 	maps.Copy(s.ladders, head.Ladders)

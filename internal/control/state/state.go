@@ -17,6 +17,7 @@ import (
 
 	"lockstep/internal/control/catalog"
 	"lockstep/internal/control/raftlog"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 )
@@ -53,6 +54,7 @@ type contents struct {
 	tags          map[string]*tag
 	channelLog    *tag // the latest changes to any channel, by its name in lower case
 	takedownCount int
+	channelBytes  int // the sum of the records' Bytes
 	// inactiveRevision is the newest of any channel that is archived or deleted.
 	inactiveRevision uint64
 	// sameTagsSince has, for some nodes, a revision before the topology's from which each has followed the same tags.
@@ -143,6 +145,11 @@ func (s *contents) write(c *Change, entry raftlog.Entry) {
 	for _, event := range c.Events {
 		event.Revision, event.Time, event.Who = s.revision, entry.Time.UTC(), c.Who
 		s.history.add(event)
+	}
+	// An earlier release keeps to the counts alone, and all members must have the same state.
+	if s.topology != nil && s.topology.Gate().Writes(outcome.Accounted) {
+		s.receipts.forgetAnswers()
+		s.history.keepToBytes()
 	}
 	if c.Pause != nil {
 		s.pausedUntil = entry.Time.Add(*c.Pause).UTC()

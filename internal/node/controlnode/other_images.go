@@ -96,7 +96,7 @@ func (m *member) serveOtherImage(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, peer.Name+" has left the plan", http.StatusForbidden)
 		return
 	}
-	if raftlog.Decode(w, r, maxOrder, &other) {
+	if raftlog.Decode(w, r, maxOrderWithImage, &other) {
 		relation, err := m.takeOtherImage(r.Context(), other)
 		reply(w, relation, err)
 	}

@@ -38,6 +38,8 @@ const (
 
 	maxProgress = 4 << 10
 	maxOrder    = 256 << 20
+	// maxOrderWithImage also has room for the largest image, in base64.
+	maxOrderWithImage = maxOrder + raftlog.MaxImage/3*4
 )
 
 var anyNode = []pki.Role{pki.Source, pki.Encoder, pki.Store, pki.Packager}
@@ -227,7 +229,7 @@ func (m *member) serveBootstrap(w http.ResponseWriter, r *http.Request) {
 
 func (m *member) serveRecover(w http.ResponseWriter, r *http.Request) {
 	var order Recovery
-	if raftlog.Decode(w, r, maxOrder, &order) {
+	if raftlog.Decode(w, r, maxOrderWithImage, &order) {
 		done, err := m.recover(r.Context(), order, pki.Peer(r).Name)
 		reply(w, done, err)
 	}

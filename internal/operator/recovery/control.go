@@ -140,7 +140,7 @@ func (c Control) CanRebuild() bool { return len(c.InReach) >= 2 }
 
 // Images returns the archives' copies of the log's state. unread names the regions whose archive may have one all the same.
 func (c Control) Images(ctx context.Context) (images map[string][]byte, unread []string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, imageWithin)
+	ctx, cancel := context.WithTimeout(ctx, imageWithin*time.Duration(len(c.cluster.Regions)))
 	defer cancel()
 	return controlnode.ArchivedImages(ctx, c.creds.ClusterID(), c.cluster.Regions, func(region config.Region) (blob.Reader, error) { return c.reach(ctx, region) })
 }
@@ -218,6 +218,10 @@ func (c Control) Takedowns(ctx context.Context) (all config.Takedowns) {
 // It returns raftlog.ErrHasQuorum if the log has regained its quorum meanwhile.
 func (c Control) Rebuild(ctx context.Context, order controlnode.Recovery) (done controlnode.Recovered, err error) {
 	order.Members = controlnode.MembersOf(c.cluster)
+	order.Images, err = raftlog.NewestImage(c.creds.ClusterID(), order.Images)
+	if err != nil {
+		return done, err
+	}
 	body, err := json.Marshal(order)
 	if err != nil {
 		return done, err

@@ -2,6 +2,8 @@ package config
 
 import (
 	"bytes"
+	"crypto/rand"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -81,6 +83,12 @@ func WithoutSecrets(text string) string {
 	})
 	text = anyKeyPattern.ReplaceAllString(text, keyPrefix+HiddenPassphrase)
 	return passphrasePattern.ReplaceAllString(text, "${1}"+HiddenPassphrase)
+}
+
+// WithRandomSecrets replaces all that WithoutSecrets has hidden in a text by valid secrets that nobody knows.
+func WithRandomSecrets(text string) string {
+	webhookKey := base64.StdEncoding.EncodeToString([]byte(rand.Text()))
+	return strings.NewReplacer(webhookSecretPrefix+HiddenPassphrase, webhookSecretPrefix+webhookKey, HiddenPassphrase, "lost-"+rand.Text()).Replace(text)
 }
 
 // WithoutSecrets returns the cluster as a reader may see it.
