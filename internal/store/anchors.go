@@ -29,7 +29,8 @@ func (ch *channel) anchorScene() *anchor.Scene {
 	scene := &anchor.Scene{
 		Now: ch.Clock.Now.Mono, Host: ch.HostNow(), Channel: cfg, MaxSkew: s.cluster.MaxSourceSkew,
 		Me: s.site, VoterSet: newest.VoterSet, Member: newest.Member, Token: ch.voters.Token(), MayVote: s.self.Started(),
-		Upgraded: s.Writes(outcome.Recorded), BreaksTie: s.cluster.HasTiebreaker() && s.cluster.Preference(cfg, ch.SlotAt(ch.HostNow()))[0] == s.site,
+		Upgraded: s.Writes(outcome.Recorded), Accounted: s.Writes(outcome.Accounted),
+		BreaksTie: s.cluster.HasTiebreaker() && s.cluster.Preference(cfg, ch.SlotAt(ch.HostNow()))[0] == s.site,
 	}
 	for _, p := range newest.Peers {
 		if p.Live() {

@@ -33,7 +33,7 @@ func (f *feed) sourceNow() time.Duration {
 		return f.channelNow()
 	}
 	now := c.reading + f.now.Mono - c.at
-	if f.conceals() && f.replay == nil {
+	if mayStandStill := f.conceals() || f.follower.Decided() > 0; mayStandStill && f.replay == nil {
 		now = min(now, max(f.channelNow(), c.reading+f.cfg.SegmentDuration()))
 	}
 	return now

@@ -1,16 +1,36 @@
 package transcoder
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/plan/config"
 )
 
-// lastFramesWithin is how far past a channel's end the feed may still bring frames from before it, since sound and pictures
-// are not multiplexed in step, and a decoder needs later pictures to give out earlier ones.
-const lastFramesWithin = 3 * time.Second
+const (
+	// lastFramesWithin is how far past a channel's end the feed may still bring frames from before it, since sound and pictures
+	// are not multiplexed in step, and a decoder needs later pictures to give out earlier ones.
+	lastFramesWithin = 3 * time.Second
+	// longestStall is how long a feed that has fallen silent before its channel's end is waited for. It is more than a gateway waits.
+	longestStall = 25 * time.Second
+)
 
 // Finished reports whether the feed has passed the channel's end. With no feed, it goes by the channel's time.
 func (t *Transcoder) Finished() bool {
-	return t.cfg.End != config.Forever && t.timeTeller().sourceNow() > t.cfg.Segment.Times(t.cfg.End)+lastFramesWithin
+	if t.cfg.End == config.Forever {
+		return false
+	}
+	hasPassed := t.timeTeller().sourceNow() > t.cfg.Segment.Times(t.cfg.End)+lastFramesWithin
+	return hasPassed && !slices.ContainsFunc(t.feeds, (*feed).mayBeHeldUp)
+}
+
+// mayBeHeldUp reports whether the feed has broken off in a slot of the channel's, and may yet go on from there.
+func (f *feed) mayBeHeldUp() bool {
+	isOpen := slices.ContainsFunc(f.stalls, func(st stall) bool { return st.lane == picturesLane && st.from < f.cfg.End })
+	return isOpen && f.now.Mono-f.clock.at < longestStall
+}
+
+// isInLastSegment reports whether the channel's time has reached that, or is past it.
+func (t *Transcoder) isInLastSegment() bool {
+	return t.cfg.End != config.Forever && t.cfg.Segment.Into(t.channelNow()) >= t.cfg.End-t.cfg.Slots(1)
 }

@@ -179,14 +179,39 @@ func (f *feed) joinAfter(p *piece, next timeline.PTS) {
 
 // leaveOverlap keeps in files what a stretch's first anchor puts where the one before has been. Those slots count as made, so nothing else would.
 func (rec *recorder) leaveOverlap(s *stretch, a anchor.Anchor) {
-	leave := func(l *tape.Label) {
-		overlaps := l.Stretch == s.id && l.First != tape.None && rec.feed.place(l.Shown, a)+rounding < rec.feed.join.Free
-		l.Left = l.Left || overlaps
-	}
+	f := rec.feed
+	s.overlap = overlap{a, f.join.Free}
+	// A feed that has slipped is to air the last pictures of the stretch before too.
+	losesSome := f.clock.slipped && !f.conceals() && s.overlap.has(f, f.join.Next)
 	for _, p := range rec.pieces {
-		leave(&p.label)
+		if losesSome && p.stretch.next == s && p.label.Last != tape.None && mpegts.Between(f.join.Next, p.label.Last) >= 0 {
+			p.label.Left = true
+		}
+		if p.stretch == s {
+			p.leaveIfOverlapped(f)
+		}
 	}
-	leave(&rec.open)
+}
+
+// overlap is a stretch's first anchor, and the time until which the stretch before had the slots.
+type overlap struct {
+	anchor anchor.Anchor
+	until  time.Duration
+}
+
+func (o overlap) has(f *feed, shown timeline.PTS) bool {
+	return o.until > 0 && f.place(shown, o.anchor)+rounding < o.until
+}
+
+func (p *piece) leaveIfOverlapped(f *feed) {
+	if p.label.First == tape.None {
+		return
+	}
+	if p.stretch.overlap.has(f, p.label.Shown) {
+		p.label.Left = true
+	} else {
+		p.stretch.overlap = overlap{} // timestamps come round again
+	}
 }
 
 // bridgeSlip starts the first runs of a time base from the past, if its pictures go on from those of the last.

@@ -162,10 +162,28 @@ func TestASenderThatKeepsReconnectingLosesNoPictureAndKeepsTime(t *testing.T) {
 }
 
 // Each push starts a segment, so quick ones fill more segments than the time that passes has.
-func TestACopiedSenderThatKeepsReconnectingKeepsTime(t *testing.T) {
+func TestACopiedSenderThatKeepsReconnectingLosesNoPicture(t *testing.T) {
+	t.Parallel()
+	r := newReconnects(t, true)
+	for range 8 {
+		r.send(4*perSlot + 5)
+		r.leave(5, true)
+	}
+	r.send(20 * perSlot)
+	r.leave(10*perSlot, true)
+	r.send(5 * perSlot)
+	r.expectAll(0, 1, 2)
+	if ahead := r.ahead(0); ahead.Abs() > time.Second {
+		t.Errorf("an absence leaves the channel %v ahead of the clock", ahead)
+	}
+}
+
+// Stores of 9b6c3242 would take a lead for drift.
+func TestACopiedSenderThatKeepsReconnectingKeepsTimeDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	const times = 8
 	r := newReconnects(t, true)
+	r.isUpgrading = true
 	for range times {
 		r.send(4*perSlot + 5)
 		r.leave(5, true)

@@ -57,8 +57,9 @@ type stretch struct {
 	spilled, unheard bool
 	liveFrom         timeline.Slot // the first that is left to live runs, if it was spilled
 	isLeft           bool          // by its sender, so its last slot is padded whenever that is made
-	owed             trackSlots    // that a replay is to try
-	stuck            slots         // of those, the ones on which an ffmpeg has hung
+	overlap          overlap
+	owed             trackSlots // that a replay is to try
+	stuck            slots      // of those, the ones on which an ffmpeg has hung
 }
 
 func (rec *recorder) beginStretch(next *stretch) {
@@ -164,6 +165,7 @@ func (rec *recorder) closePiece() {
 	}
 	p.cover(f.cfg, began, ended)
 	p.place(f.cfg)
+	p.leaveIfOverlapped(f)
 	for i, track := range f.cfg.Tracks {
 		if f.reading && track.Kind == config.Audio && f.heardAt[f.sounds[i].stream] < rec.openedAt {
 			p.label.Lacks |= 1 << i
@@ -252,9 +254,10 @@ func (rec *recorder) followFeed() {
 }
 
 func (rec *recorder) setAnchors(s *stretch, anchors []anchor.Anchor) {
-	if len(s.anchors) == 0 && len(anchors) > 0 && rec.feed.conceals() {
-		rec.leaveOverlap(s, anchors[0])
-		rec.placedBy = max(rec.placedBy, anchors[0].Series)
+	if len(s.anchors) == 0 && len(anchors) > 0 {
+		if rec.leaveOverlap(s, anchors[0]); rec.feed.conceals() {
+			rec.placedBy = max(rec.placedBy, anchors[0].Series)
+		}
 	}
 	s.anchors, s.moved, rec.feed.unaired.reviewAt = anchors, 0, 0 // the voters' anchors leave out all that they must
 	for _, p := range rec.pieces {

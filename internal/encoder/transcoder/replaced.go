@@ -87,7 +87,10 @@ func (f *feed) placeReplaced(next anchor.Anchor) {
 			continue
 		}
 		start := f.place(e.shown, anchors[0])
-		if start+e.lasts > until+2*rounding || (start-e.cameAt-moved).Abs() > mostDisplaced(f.cfg) {
+		// Moves add up, so each push has had some of the newest one's.
+		displaced := start - e.cameAt
+		isNear := min(moved, 0)-mostDisplaced(f.cfg) <= displaced && displaced <= max(moved, 0)+mostDisplaced(f.cfg)
+		if start+e.lasts > until+2*rounding || !isNear {
 			continue // the voters went by another site's list
 		}
 		// Its last pictures may be in the next one's first slot.

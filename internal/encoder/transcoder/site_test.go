@@ -18,6 +18,7 @@ import (
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/mpegts"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 )
@@ -80,6 +81,7 @@ func newSiteOn(t *testing.T, disk disktest.Memory, cfg *config.Channel, rate tim
 		Tape: s.tape, Out: s.uploader.Open(s.cfg), Log: slog.New(slog.NewTextHandler(&s.log, nil)), Seed: uint32(now.Mono / time.Millisecond),
 		Examine: func(_ mpegts.Doubt, answer func(bool)) { s.doubts = append(s.doubts, answer) },
 		Launch:  func(r *transcoder.Run) transcoder.Process { return launch(s, r) }, IsOld: func(string) bool { return !s.hasVoter },
+		Writes: func(outcome.Version) bool { return true },
 	}, now)
 	s.Configure(s.cfg, time.Minute, tenures)
 	return s

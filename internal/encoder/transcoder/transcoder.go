@@ -37,6 +37,8 @@ type Options struct {
 	Seed    uint32 // drawn anew at each start
 	// IsOld reports whether a store is of a release that has no anchors, as during an upgrade.
 	IsOld func(store string) bool
+	// Writes reports whether every node reads a version.
+	Writes func(outcome.Version) bool
 }
 
 // Transcoder is one channel at one site. It reads all the channel's inputs, and encodes the active one.
@@ -48,6 +50,7 @@ type Transcoder struct {
 	replaced []*feed // those that the plan no longer names, while they finish their slots
 	replay   *replay // the one under way, or nil
 	isOld    func(store string) bool
+	writes   func(outcome.Version) bool
 	maxSkew  time.Duration
 	parked   anchor.Follower // takes the stores' answers while the channel awaits its start
 }
@@ -71,7 +74,7 @@ type common struct {
 
 // New returns a Transcoder. Call Configure next.
 func New(o Options, now timeline.Instant) *Transcoder {
-	t := &Transcoder{common: common{launch: o.Launch, examine: o.Examine, now: now, follower: anchor.NewFollower(o.Seed)}, site: o.Site, log: o.Log, isOld: o.IsOld}
+	t := &Transcoder{common: common{launch: o.Launch, examine: o.Examine, now: now, follower: anchor.NewFollower(o.Seed)}, site: o.Site, log: o.Log, isOld: o.IsOld, writes: o.Writes}
 	t.tape, t.unaired = o.Tape, &unaired{}
 	t.resuming, t.losingSound = t.fillBeforeResuming, t.yieldLostSound
 	t.sendTo(o.Out)
@@ -84,7 +87,9 @@ func (t *Transcoder) sendTo(out *uploader.Channel) {
 
 // Configure follows a change of the plan that leaves the channel's fingerprint as it was.
 func (t *Transcoder) Configure(cfg *config.Channel, maxSkew time.Duration, tenures config.Tenures) {
-	t.maxSkew = maxSkew
+	if t.maxSkew = maxSkew; t.writes(outcome.Accounted) {
+		t.follower.MostAhead = anchor.MostAhead(maxSkew)
+	}
 	if t.cfg != nil {
 		cfg = cfg.Finishing(t.cfg, t.timeTeller().current())
 	}
@@ -197,6 +202,7 @@ func (t *Transcoder) takeSwitches() (changed bool) {
 func (t *Transcoder) Tick(now timeline.Instant) {
 	t.now = now
 	t.followVoters()
+	t.follower.KeepsDelay = t.isInLastSegment()
 	teller := t.timeTeller()
 	t.out.SetTime(teller.sourceNow(), teller.clock.timed)
 	for _, f := range t.all() {

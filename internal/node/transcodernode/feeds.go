@@ -109,6 +109,7 @@ func (f *Feeds) start(ctx context.Context, cfg *config.Channel, before map[uint6
 	log, now := f.Log.With("channel", cfg.Name), timeline.Now()
 	t := transcoder.New(transcoder.Options{
 		Site: f.Site, Out: out, Tape: f.Tape, Log: log, Seed: rand.Uint32(), IsOld: f.IsOld,
+		Writes:  func(v outcome.Version) bool { return f.plan.Gate.Writes(v) },
 		Launch:  func(r *transcoder.Run) transcoder.Process { return Launch(ctx, f.Lock, r) },
 		Examine: func(d mpegts.Doubt, answer func(bool)) { go Examine(ctx, f.Lock, log, d, answer) },
 	}, now)

@@ -27,6 +27,8 @@ type Decision struct {
 	Lead time.Duration
 	// Planned is the newest of the plan's offsets that has been followed or passed over.
 	Planned config.FeedOffset
+	// Room is how much further ahead it may be, since pictures have been put off. See ahead.go.
+	Room time.Duration
 }
 
 // Version names a Decision.
@@ -65,6 +67,9 @@ func (d *Decision) code(c *codec.Coder) {
 	codec.Int(c, &d.Lead)
 	codec.Int(c, &d.Planned.From)
 	codeTimestamp(c, &d.Planned.Ticks)
+	if c.Later() && (c.Reading() || d.Room != 0) {
+		codec.Int(c, &d.Room)
+	}
 }
 
 // addAnchor ends an input's anchors where a new one starts, and drops any that would have started later.

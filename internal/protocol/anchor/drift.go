@@ -20,7 +20,7 @@ func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *S
 	if i != v.active(s) {
 		drift, limit = placed.lead(), maxStep
 	} else if drift > 0 {
-		limit = next.mostAhead(i, s)
+		drift, limit = max(drift-next.Room, 0), next.driftLimit(i, s)
 	}
 	if limit = max(limit, s.coarseness()); len(words) < outcome.Sites {
 		limit *= patienceForSite // one that is only cut off would go on by the old anchor
@@ -28,11 +28,16 @@ func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *S
 	drifts := len(placed) > 0 && last.Series != 0 && last.From <= s.slotAt(now) && drift.Abs() > limit
 	hasDrifted := v.drifting[i].note(drifts, s.Now) >= driftAfter
 	moved := placed.withKeyframesOff(last, s)
+	isFarBehind := i != v.active(s) && drift < -leastSlip && next.Room > 0 // as when the active input has caught up
 	switch whole := s.coarseness(); {
 	case words.suffice(len(moved)) && last.From <= s.slotAt(now):
 		last.Offset = onGrid(last.Offset, moved[0].Shown, s)
 	case !hasDrifted:
 		return false
+	case isFarBehind && whole > 0:
+		last.Offset = advanced(last.Offset, -drift.Round(whole))
+	case isFarBehind:
+		last.Offset = onGrid(advanced(last.Offset, -drift), placed[0].Shown, s)
 	case whole > 0:
 		last.Offset = advanced(last.Offset, -clamped(drift, whole))
 	default:
@@ -41,6 +46,9 @@ func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *S
 	last.From = s.segmentFrom(max(now, words.reached()) + notice)
 	if slices.ContainsFunc(s.Channel.Blackouts, func(b config.Blackout) bool { return b.To == last.From }) {
 		last.From += s.Channel.Slots(1) // or proposeLeavingOut would leave that segment out
+	}
+	if hasDrifted && drift < 0 && i == v.active(s) { // it may only be getting late slowly
+		next.setRoom(next.Room+between(next.lastAnchor(i).Offset, last.Offset), s)
 	}
 	next.addAnchor(i, last)
 	return true

@@ -41,6 +41,8 @@ type Observation struct {
 	// Behind is 0, or how far the pictures have fallen behind their usual timing, as they do on a congested link.
 	Behind time.Duration
 	Join   Join // while it has no anchor
+	// Gained is by how much Now has leapt ahead as the time base caught up. It falls again as the feed gets late.
+	Gained time.Duration
 }
 
 func (o *Observation) lags() bool { return o.Behind > 0 }
@@ -90,7 +92,7 @@ func (o *Observation) code(c *codec.Coder) {
 	codec.Int(c, &o.Silent)
 	c.Check(o.Silent >= 0, "an input's silence is negative")
 	o.Selection.code(c)
-	hasBehind := c.Reading() || o.lags() || o.Join.isStated()
+	hasBehind := c.Reading() || o.lags() || o.Join.isStated() || o.Gained > 0
 	if c.Later() && (hasBehind || len(o.Marks) > 0 || o.Faults != Faults{} || o.Held > 0) {
 		o.Marks.code(c)
 		o.Faults.code(c)
@@ -103,8 +105,12 @@ func (o *Observation) code(c *codec.Coder) {
 		codec.Int(c, &o.Behind)
 		c.Check(o.Behind >= 0, "an input is behind by a negative time")
 	}
-	if c.Later() && (c.Reading() || o.Join.isStated()) {
-		o.Join.code(c)
+	if c.Later() && (c.Reading() || o.Join.isStated() || o.Gained > 0) {
+		o.Join.code(c, o.Gained > 0)
+	}
+	if c.Later() && (c.Reading() || o.Gained > 0) {
+		codec.Int(c, &o.Gained)
+		c.Check(0 <= o.Gained && o.Gained <= mostAhead, "an input has gained a negative time, or too much")
 	}
 }
 

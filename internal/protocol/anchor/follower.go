@@ -13,6 +13,10 @@ type Follower struct {
 	ByKeyframe bool
 	// Conceals says that the inputs may leave pictures out, and so may be late with those before a hole.
 	Conceals bool
+	// MostAhead is how much an input may gain by catching up, and keep its anchor.
+	MostAhead time.Duration
+	// KeepsDelay has an input keep its anchor however late it gets, since the channel has no slots left to put it off to.
+	KeepsDelay bool
 
 	lastID     uint64
 	inputs     [Inputs]followed
@@ -47,7 +51,7 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	startsAnew := in.left && between(old.last, dts) <= 0
 	jumps := old.id == 0 || startsAnew || old.jumps(dts, now) && !followsHole
 	in.left = false
-	begins = jumps || old.slipped(now)
+	begins = jumps || !f.followsDelay(input, now)
 	if begins {
 		f.lastID++
 		in.base, in.jumped, in.anchors = newTimeBase(f.lastID, dts, now), old.id != 0, nil
@@ -57,6 +61,31 @@ func (f *Follower) Picture(input Input, dts, pts timeline.PTS, now time.Duration
 	}
 	in.base.take(dts, pts, now)
 	return begins
+}
+
+// followsDelay reports whether an input's time base can go on at the delay that its pictures have come to have. See ahead.go.
+func (f *Follower) followsDelay(input Input, now time.Duration) bool {
+	b, other := &f.inputs[input].base, &f.inputs[input.Other()].base
+	change, least := b.settledAt(now), leastSlip
+	if b.gained > 0 {
+		least = leastJump / 2
+	}
+	room := f.MostAhead - b.gained
+	if f.Switches().At(config.Forever) != input { // it stays in step with the one on air
+		room = min(room, other.gained+leastSlip-b.gained)
+	} else if ahead := b.lead - b.usual; ahead > leastSlip {
+		change = max(change, ahead)
+	}
+	switch {
+	case least < change && change <= room:
+		b.gain(change)
+	case change < -least && b.gained > 0:
+		b.gain(max(change, -b.gained))
+	case change < 0 && f.KeepsDelay:
+	default:
+		return b.settledAt(now).Abs() <= leastSlip
+	}
+	return true
 }
 
 // Recall gives an input the time base of a push that an earlier process has kept, and whose sender has gone. It asks as one does that has waited for the stores.
@@ -136,7 +165,7 @@ func (f *Follower) Report(now time.Duration) *Report {
 			r[i].Held = held
 			continue
 		}
-		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks, Faults: in.faults, Held: held, Behind: f.behind(Input(i))}
+		r[i] = Observation{TimeBase: b.id, Jumped: in.jumped, First: b.first, Now: b.due(now), Shown: b.shown, Silent: max(now-b.lastAt, 0), Selection: in.taken, Marks: b.marks, Faults: in.faults, Held: held, Behind: f.behind(Input(i)), Gained: b.gained}
 		if f.ByKeyframe {
 			r[i].Shown = *b.key
 		}

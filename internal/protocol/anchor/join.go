@@ -31,11 +31,12 @@ func (j Join) overlaps(a Anchor, s *Scene) bool {
 	return a.Place(j.Next, s.Host)+rounding < j.Free && j.isStated()
 }
 
-func (j *Join) code(c *codec.Coder) {
+// code leaves out the later fields if they are zero, unless others follow them.
+func (j *Join) code(c *codec.Coder, isFollowed bool) {
 	codec.Int(c, &j.Free)
 	codeTimestamp(c, &j.Next)
-	c.Check(j.isStated(), "a join has no time")
-	if c.Later() && (c.Reading() || len(j.Replaced) > 0 || j.After != 0) {
+	c.Check(j.Free >= 0, "a join's time is negative")
+	if c.Later() && (c.Reading() || isFollowed || len(j.Replaced) > 0 || j.After != 0) {
 		codeList(c, &j.Replaced, MaxReplaced, codeReplaced)
 		codec.Uint(c, &j.After)
 	}
@@ -62,9 +63,7 @@ func (all sightings) join() (j Join) {
 // joined returns the anchor from the slot that has the join's next picture. A feed that conceals is moved later if that picture's place is taken.
 func (v *Voter) joined(next *Decision, i Input, a Anchor, j Join, shown timeline.PTS, words sightings, s *Scene) Anchor {
 	overlap := j.Free - a.Place(j.Next, s.Host) - rounding
-	// Beyond this limit the correction of drift would skip as many pictures, and more slowly than a sender can reconnect.
-	hasRoom := borneOut(v.leads(s), next.Lead) <= next.mostAhead(i, s)
-	if s.Channel.Feed.Conceal && 0 < overlap && overlap <= s.mostMoved() && hasRoom {
+	if s.Channel.Feed.Conceal && overlap > 0 && v.mayMove(next, i, overlap, s) {
 		step := max(s.coarseness(), frameOf(s.Channel))
 		a.Offset = onGrid(advanced(a.Offset, (overlap/step+1)*step), shown, s)
 	}
@@ -75,15 +74,4 @@ func (v *Voter) joined(next *Decision, i Input, a Anchor, j Join, shown timeline
 		a.From = max(a.From, s.slotFrom(words.onTime().that(Placed).reached()))
 	}
 	return a
-}
-
-// mostMoved returns the greatest overlap for which a time base is moved. A sender with more is sending again what has aired.
-func (s *Scene) mostMoved() time.Duration {
-	return s.Channel.SegmentDuration() + s.coarseness() + leastJump
-}
-
-// mayBeMoved reports whether joined can have given an anchor to a time base for which this site would ask another offset.
-func (s *Scene) mayBeMoved(a Anchor, fit timeline.PTS) bool {
-	moved := between(fit, a.Offset)
-	return s.Channel.Feed.Conceal && 0 < moved && moved <= s.mostMoved()+s.coarseness()
 }

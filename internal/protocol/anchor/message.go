@@ -129,6 +129,6 @@ func (s *Sighting) code(c *codec.Coder) {
 		codec.Bool(c, &s.Lags)
 	}
 	if c.Later() && (c.Reading() || s.Join.isStated()) {
-		s.Join.code(c)
+		s.Join.code(c, false)
 	}
 }

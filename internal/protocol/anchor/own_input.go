@@ -55,13 +55,14 @@ func (v *Voter) Observe(r *Report, s *Scene) {
 			in.cameAt = v.channelTime(s) - between(o.First, o.Now)
 		} else {
 			// No report comes early, so one that is behind was held up, unless drift can account for it.
-			expected := in.reading.by(s.Now)
+			expected := advanced(in.reading.by(s.Now), o.Gained-in.Gained)
 			timestamp = advanced(expected, max(between(expected, o.Now), -(s.Now-in.reading.at)/slewRate))
 			o.Silent += between(o.Now, timestamp)
-			if between(expected, o.Now) > leastJump/2 {
-				in.beganAt = s.Now // the reports before this one were held up
+			if between(expected, o.Now) > leastJump/2 || o.Gained != in.Gained {
+				in.beganAt = s.Now // the reports before this one were held up, or peers may be yet to see the same change
 			}
 		}
+		v.room.hasLept = v.room.hasLept || o.Gained > in.Gained
 		if o.Faults != in.Faults || o.lags() != in.lags() {
 			in.faultsAt = s.Now
 		}
@@ -175,7 +176,7 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 		// The sender before was so brief that this one's timestamps nearly fit.
 	case resumes, isNear && beganAlike, miss <= leastJump/2 && !justJumped:
 		in.series = last.Series
-	case beganAlike && in.placedSeries != last.Series && s.mayBeMoved(anchor, v.fit(i, s)):
+	case beganAlike && in.placedSeries != last.Series && v.mayBeMoved(anchor, v.fit(i, s), s):
 		in.series = last.Series
 	case (isNear || isNew && miss <= maxDelay) && v.sharesPicturesWith(i, last.Series, s):
 		in.series = last.Series

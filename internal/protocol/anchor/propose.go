@@ -84,8 +84,8 @@ func (v *Voter) propose(s *Scene) *Decision {
 		guarded, selected := v.proposeLeavingOut(&next, i, words[i], s), proposeSelection(&next, i, words[i])
 		changed = changed || anchored || guarded || selected
 	}
-	switched := v.proposeSwitch(&next, words, s)
-	if !changed && !switched {
+	switched, madeRoom := v.proposeSwitch(&next, words, s), v.proposeRoom(&next, s)
+	if !changed && !switched && !madeRoom {
 		return nil
 	}
 	proposal := next
@@ -135,6 +135,10 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	}
 	if i == Primary && before.Series == 0 {
 		next.Planned = plannedAt(s.Channel, anchor.From) // none of those has fitted
+	}
+	if i == v.active(s) {
+		isLate := slices.ContainsFunc(asking, func(word Sighting) bool { return word.Lags })
+		v.makeRoom(next, between(unmoved, anchor.Offset), between(before.Offset, anchor.Offset), isLate, s)
 	}
 	leaks = leaks.Union(v.leaksOfSeries(i, anchor, before, earliest.First, unmoved, asking.join(), s))
 	next.addAnchor(i, anchor)

@@ -108,6 +108,9 @@ func (d *Decision) changesSince(before *Decision) (changes []string) {
 			changes = append(changes, fmt.Sprintf("the %s has the offset %d from slot %d", i, a.Offset, a.From))
 		}
 	}
+	if (d.Room - before.Room).Abs() > leastJump {
+		changes = append(changes, fmt.Sprintf("the channel may be %v ahead of the clocks, so that no picture is skipped", d.Room.Round(leastJump/10)))
+	}
 	if !slices.Equal(d.Switches, before.Switches) && len(d.Switches) > 0 {
 		changes = append(changes, fmt.Sprintf("the %s is active from slot %d", d.Switches.At(config.Forever), d.Switches[len(d.Switches)-1].From))
 	}

@@ -20,6 +20,7 @@ type timeBase struct {
 	windowAt time.Duration
 	best     [2]time.Duration // the greatest lead in this window, and in the one before
 	usual    time.Duration    // follows those; after the first two windows, no faster than a clock drifts
+	gained   time.Duration    // how much of that has come at once, as the feed caught up
 }
 
 func newTimeBase(id uint64, dts timeline.PTS, now time.Duration) timeBase {
@@ -41,11 +42,16 @@ func (b *timeBase) isBackOnTime(dts timeline.PTS, now time.Duration) bool {
 	return between(b.last, dts) > 0 && between(b.due(now), dts).Abs() <= leastJump/2
 }
 
-// slipped reports whether the feed has settled at another delay. One that is catching up after a stall has not settled.
-func (b *timeBase) slipped(now time.Duration) bool {
-	settled := now-b.windowAt >= window && (b.best[0]-b.best[1]).Abs() < window/4
-	return settled && (b.best[0]-b.usual).Abs() > leastSlip
+// settledAt returns how much sooner than usual the feed now comes, or 0 unless it has settled. One that is catching up after a stall has not.
+func (b *timeBase) settledAt(now time.Duration) time.Duration {
+	if now-b.windowAt < window || (b.best[0]-b.best[1]).Abs() >= window/4 {
+		return 0
+	}
+	return b.best[0] - b.usual
 }
+
+// gain shortens the usual delay at once, or gives some of that back.
+func (b *timeBase) gain(by time.Duration) { b.usual, b.gained = b.usual+by, b.gained+by }
 
 func (b *timeBase) take(dts, pts timeline.PTS, now time.Duration) {
 	b.step = between(b.last, dts)

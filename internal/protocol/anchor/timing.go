@@ -40,6 +40,10 @@ const (
 	maxDrift = 2 * time.Second
 	// maxStep is the most that a correction repeats or skips, and how far the inactive input may be from the channel's time.
 	maxStep = 500 * time.Millisecond
+	// mostAhead is how far ahead of the hosts' clocks a channel may get so as to skip no picture. It is more than a gateway waits for a push.
+	mostAhead = 30 * time.Second
+	// longestHoldUp is how long a feed must stay late before that is put down to its source, and not to a queue that may yet clear.
+	longestHoldUp = 10 * time.Minute
 	// driftAfter is how long drift must show. A message that was held up looks like it for a moment.
 	driftAfter = 3 * time.Second
 	// notice is how long before its first slot a correction is decided. Encoders start a run up to ten seconds ahead.

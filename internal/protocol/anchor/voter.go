@@ -25,6 +25,8 @@ type Scene struct {
 	Token    uint64          // names the incarnation
 	MayVote  bool            // the store trusts its disk
 	Upgraded bool            // every store is of a release that reads Sighting.Lags and Sighting.Join
+	// Accounted says that every store is of a release that keeps Decision.Room and Decision.Moves.
+	Accounted bool
 
 	// BreaksTie says that only two sites encode, and that this one comes first in the channel's order.
 	BreaksTie bool
@@ -59,6 +61,7 @@ type Voter struct {
 	inputs    [Inputs]ownInput
 	clock     ownClock
 	absence   absence
+	room      room
 	peers     [outcome.Sites]peer
 	ballot    ballot
 	drifting  [Inputs]stopwatch
@@ -158,6 +161,9 @@ func (v *Voter) Hear(from outcome.Site, m *Message, s *Scene) {
 
 func (v *Voter) learn(d Decision) {
 	v.changes = append(v.changes, d.changesSince(&v.decision)...)
+	if d.Room != v.decision.Room {
+		v.room.unused = stopwatch{}
+	}
 	v.decision, v.version = d, d.Version()
 	v.record, v.vote, v.ballot, v.dirty = paxos.Record{}, Decision{}, ballot{joining: v.ballot.joining}, true
 }
@@ -168,6 +174,7 @@ func (v *Voter) Step(s *Scene) (do Actions) {
 		v.started, v.startedAt = true, s.Now
 	}
 	v.keepTime(s)
+	v.noteRoom(s)
 	v.countVotes(s)
 	for i := range Inputs {
 		v.judge(i, s)

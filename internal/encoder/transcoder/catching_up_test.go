@@ -1,0 +1,194 @@
+package transcoder_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
+)
+
+// feedKinds are a push that is encoded, one that is copied, and a feed that does not conceal.
+var feedKinds = []string{"encoded", "copied", "plain"}
+
+func newFeedOf(t *testing.T, kind string) *reconnects {
+	r := newReconnects(t, kind == "copied")
+	r.change(func(f *config.Feed) { f.Conceal = kind != "plain" })
+	return r
+}
+
+// getLate has the uplink fall behind by so many frames, evenly over a time. It loses nothing.
+func (r *reconnects) getLate(by, over int) {
+	for frame := range over {
+		if (frame+1)*by/over == frame*by/over {
+			r.send(1)
+			continue
+		}
+		r.senders = nil
+		r.run(0, r.frame+1)
+		r.senders = []*sender{r.a}
+		r.a.ahead--
+	}
+}
+
+// catchUp has it win those frames back.
+func (r *reconnects) catchUp(by, over int) {
+	for frame := range over {
+		r.burst((frame+1)*by/over - frame*by/over)
+		r.send(1)
+	}
+}
+
+func TestAFeedThatGetsLateAndCatchesUpLosesNoPicture(t *testing.T) {
+	t.Parallel()
+	for _, kind := range feedKinds {
+		for name, c := range map[string]struct{ late, buildUp, recovery int }{
+			"a little": {75, 75, 1}, "at once": {125, 125, 1}, "far": {450, 450, 10}, "slowly": {125, 500, 500}, "as slowly as drift": {75, 3500, 3500},
+		} {
+			t.Run(kind+" "+name, func(t *testing.T) {
+				t.Parallel()
+				r := newFeedOf(t, kind)
+				r.send(4*perSlot + 17)
+				r.getLate(c.late, c.buildUp)
+				r.send(4 * perSlot)
+				r.catchUp(c.late, c.recovery)
+				r.send(12 * perSlot) // a correction of drift would have come by then
+				r.expectAll(0, 1, 2)
+			})
+		}
+	}
+}
+
+func TestAFeedThatKeepsCatchingUpGetsNoFurtherAhead(t *testing.T) {
+	t.Parallel()
+	for _, kind := range feedKinds {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			r := newFeedOf(t, kind)
+			r.send(4*perSlot + 17)
+			for _, late := range []int{125, 125, 80, 150, 100, 150, 125} {
+				r.getLate(late, late)
+				r.send(3*perSlot + 11)
+				r.catchUp(late, 5)
+				r.send(3 * perSlot)
+			}
+			r.send(9 * perSlot)
+			r.expectAll(0, 1, 2)
+			if ahead := r.ahead(0); ahead > 8*time.Second {
+				t.Errorf("the channel ends %v ahead of the clock", ahead)
+			}
+		})
+	}
+}
+
+func TestAFeedThatBeginsLateAndCatchesUpLosesNoPicture(t *testing.T) {
+	t.Parallel()
+	for _, kind := range feedKinds {
+		for _, over := range []int{1, 600} {
+			t.Run(fmt.Sprint(kind, over), func(t *testing.T) {
+				t.Parallel()
+				r := newFeedOf(t, kind)
+				r.send(4*perSlot + 17)
+				r.catchUp(175, over)
+				r.send(12 * perSlot)
+				r.expectAll(0, 1, 2)
+			})
+		}
+	}
+}
+
+func TestAReconnectThatOpensFarAheadLosesNoPicture(t *testing.T) {
+	t.Parallel()
+	for _, copies := range []bool{false, true} {
+		for _, over := range []int{1, 40} {
+			t.Run(fmt.Sprint(copies, over), func(t *testing.T) {
+				t.Parallel()
+				r := newReconnects(t, copies)
+				r.send(4*perSlot + 17)
+				r.leave(5, true)
+				r.catchUp(200, over)
+				r.send(12 * perSlot)
+				r.expectAll(0, 1, 2)
+				r.expectInOrder(t)
+
+				r.leave(10*perSlot, true)
+				r.send(5 * perSlot)
+				r.expectAll(0, 1, 2)
+				if ahead := r.ahead(0); ahead.Abs() > time.Second {
+					t.Errorf("an absence leaves the channel %v ahead of the clock", ahead)
+				}
+			})
+		}
+	}
+}
+
+func TestWhatWouldPutAChannelTooFarAheadStaysInFiles(t *testing.T) {
+	t.Parallel()
+	for _, kind := range feedKinds {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			r := newFeedOf(t, kind)
+			r.decideByCopies()
+			r.send(4 * perSlot)
+			r.catchUp(20*perSlot, 10)
+			r.send(25 * perSlot)
+			p := r.at[0]
+			_ = p.tape.Work(r.now(0).Wall, nil) // its folder never fails
+			lacked, inFiles := r.lacked(0), p.picturesInFiles()
+			for _, picture := range lacked {
+				if !inFiles[picture] {
+					t.Fatalf("picture %d is neither aired nor in files, of %v", picture, inRanges(lacked))
+				}
+			}
+			if ahead := r.ahead(0); ahead > anchor.MostAhead(time.Minute)+2*time.Second || len(lacked) > 8*perSlot {
+				t.Errorf("the channel ends %v ahead of the clock, and lacks %v", ahead, inRanges(lacked))
+			}
+		})
+	}
+}
+
+func TestAStallAcrossTheEndLosesNoPicture(t *testing.T) {
+	t.Parallel()
+	const end, stalledAt, late = 8, 6*perSlot + 10, 8 * perSlot
+	for _, kind := range feedKinds {
+		for _, catchesUp := range []bool{false, true} {
+			t.Run(fmt.Sprint(kind, catchesUp), func(t *testing.T) {
+				r := newFeedOf(t, kind)
+				edited := *r.cfg
+				edited.End, r.cfg = first+end, &edited
+				r.change(func(*config.Feed) {})
+				r.send(stalledAt)
+				if r.getLate(late, late); r.at[0].Finished() {
+					t.Fatal("the input is released while it is held up")
+				}
+				if catchesUp {
+					r.burst(late)
+				}
+				r.send(4 * perSlot)
+				r.expect(1, 2, end)
+				if !r.at[0].Finished() {
+					t.Error("the input is held though it has passed the end")
+				}
+			})
+		}
+	}
+}
+
+func TestAFeedThatStopsBeforeTheEndIsNotAwaitedForLong(t *testing.T) {
+	t.Parallel()
+	for _, hangsUp := range []bool{false, true} {
+		r := newReconnects(t, false)
+		edited := *r.cfg
+		edited.End, r.cfg = first+8, &edited
+		r.change(func(*config.Feed) {})
+		if r.send(7 * perSlot); hangsUp {
+			r.leave(3*perSlot, true)
+		} else {
+			r.comeBack(13*perSlot, true)
+		}
+		if !r.at[0].Finished() {
+			t.Errorf("the input is held; its sender has hung up: %v", hangsUp)
+		}
+	}
+}
