@@ -46,7 +46,7 @@ func (s *socket) callOnce(ctx context.Context) (srt.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	through, err := startProxy(loopback, sender, 0)
+	through, err := startProxy(loopback, sender, srtOptions(s.address), true)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +108,7 @@ func (s *socket) dial(call func(context.Context) (srt.Conn, error)) (srt.Conn, e
 
 // listen gives each caller to the feed that it names.
 func (s *socket) listen() error {
-	listener, err := ListenSRT(s.ctx, s.address.HostPort(), srtOptions(s.address), 0, func(cause error) {
+	listener, err := ListenSRT(s.ctx, s.address.HostPort(), srtOptions(s.address), func(cause error) {
 		if s.failed != nil {
 			s.failed(fmt.Errorf("%s: a caller was refused: %w", s.address, cause))
 		}

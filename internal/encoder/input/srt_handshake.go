@@ -2,6 +2,8 @@ package input
 
 import (
 	"encoding/binary"
+	"iter"
+	"time"
 
 	srt "github.com/datarhei/gosrt"
 )
@@ -9,6 +11,7 @@ import (
 // The first word of some SRT packets, and where their parts start.
 const (
 	handshakePacket = 0x8000_0000
+	keepAlivePacket = 0x8001_0000
 	shutdownPacket  = 0x8005_0000
 	optionsPacket   = 0xffff_0001 // before SRT 1.3, a sender's options follow the handshake
 	headerSize      = 16
@@ -19,21 +22,41 @@ func isPacket(p []byte, kind uint32) bool {
 	return len(p) >= headerSize && binary.BigEndian.Uint32(p) == kind
 }
 
+// optionsIn yields those in a packet of a handshake. Other packets have none.
+func optionsIn(p []byte) iter.Seq[[]byte] {
+	const request, response = 1, 2
+	return func(yield func([]byte) bool) {
+		if isPacket(p, optionsPacket) {
+			yield(p[headerSize:])
+		}
+		for at := extensionsAt; isPacket(p, handshakePacket) && at+4 <= len(p); {
+			kind, end := binary.BigEndian.Uint16(p[at:]), at+4+4*int(binary.BigEndian.Uint16(p[at+2:]))
+			if end <= len(p) && (kind == request || kind == response) && !yield(p[at+4:end]) {
+				return
+			}
+			at = end
+		}
+	}
+}
+
+// sendersLatency returns the one that a packet asks for the media, or 0.
+func sendersLatency(p []byte) (latency time.Duration) {
+	for options := range optionsIn(p) {
+		if len(options) >= 12 {
+			latency = max(latency, time.Duration(binary.BigEndian.Uint16(options[10:]))*time.Millisecond)
+		}
+	}
+	return latency
+}
+
 // conform rewrites the options in a packet of a sender's handshake, so that gosrt accepts them. Other packets stay as they are.
 func conform(p []byte) {
+	leastVersion := uint32(srt.SRT_VERSION)
 	if isPacket(p, optionsPacket) {
-		conformOptions(p[headerSize:], 0)
+		leastVersion = 0
 	}
-	if !isPacket(p, handshakePacket) {
-		return
-	}
-	const request, response = 1, 2
-	for at := extensionsAt; at+4 <= len(p); {
-		kind, end := binary.BigEndian.Uint16(p[at:]), at+4+4*int(binary.BigEndian.Uint16(p[at+2:]))
-		if end <= len(p) && (kind == request || kind == response) {
-			conformOptions(p[at+4:end], srt.SRT_VERSION)
-		}
-		at = end
+	for options := range optionsIn(p) {
+		conformOptions(options, leastVersion)
 	}
 }
 

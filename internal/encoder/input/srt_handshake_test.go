@@ -26,6 +26,9 @@ func FuzzConform(f *testing.F) {
 	f.Add(append(binary.BigEndian.AppendUint32(nil, optionsPacket), make([]byte, 24)...))
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		got := slices.Clone(sent)
+		if latency := sendersLatency(sent); latency != 0 && sent[0] < 0x80 {
+			t.Errorf("the media %x asks for %v", sent, latency)
+		}
 		if conform(got); !bytes.Equal(got, sent) && sent[0] < 0x80 {
 			t.Errorf("the media %x becomes %x", sent, got)
 		}

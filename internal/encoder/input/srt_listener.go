@@ -6,7 +6,6 @@ import (
 	"net"
 	"strings"
 	"syscall"
-	"time"
 
 	srt "github.com/datarhei/gosrt"
 	"golang.org/x/sys/unix"
@@ -20,9 +19,7 @@ type SRTListener struct {
 }
 
 // ListenSRT returns a listener whose Accept fails once ctx ends. refused is told why of each caller that never gets that far.
-//
-// gosrt drops what it holds when a sender closes. The news of that is kept from it for as long as lingers says.
-func ListenSRT(ctx context.Context, hostPort string, options srt.Config, lingers time.Duration, refused func(error)) (*SRTListener, error) {
+func ListenSRT(ctx context.Context, hostPort string, options srt.Config, refused func(error)) (*SRTListener, error) {
 	options.ListenerControl, options.Logger = prepareListener, refusals{srt.NewLogger(nil), refused}
 	address, err := net.ResolveUDPAddr("udp", hostPort)
 	if err != nil {
@@ -32,7 +29,7 @@ func ListenSRT(ctx context.Context, hostPort string, options srt.Config, lingers
 	if err != nil {
 		return nil, err
 	}
-	through, err := startProxy(address, listener.Addr().(*net.UDPAddr), lingers)
+	through, err := startProxy(address, listener.Addr().(*net.UDPAddr), options, false)
 	if err != nil {
 		listener.Close()
 		return nil, err

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	srt "github.com/datarhei/gosrt"
+
 	udp "lockstep/internal/base/socket"
 )
 
@@ -28,7 +30,8 @@ const (
 type proxy struct {
 	front    *net.UDPConn
 	listener *net.UDPAddr
-	lingers  time.Duration // see ListenSRT
+	options  srt.Config // gosrt's
+	calls    bool       // gosrt is the caller
 	running  sync.WaitGroup
 
 	mu     sync.Mutex
@@ -42,11 +45,12 @@ type path struct {
 	caller   netip.AddrPort
 	called   []byte // the control messages of its first packet
 	accepted atomic.Bool
-	closing  atomic.Bool
+	// Each passes a packet on. The one towards gosrt does so through an srtEnd.
+	toListener, toCaller func([]byte)
 }
 
 // startProxy returns once it listens at the front address.
-func startProxy(front, listener *net.UDPAddr, lingers time.Duration) (*proxy, error) {
+func startProxy(front, listener *net.UDPAddr, options srt.Config, calls bool) (*proxy, error) {
 	network := "udp"
 	if front.IP.To4() != nil {
 		network = "udp4"
@@ -57,7 +61,7 @@ func startProxy(front, listener *net.UDPAddr, lingers time.Duration) (*proxy, er
 	}
 	_ = conn.SetReadBuffer(receiveBuffer) // with less, SRT asks again for what is dropped
 	udp.NoteDestinations(conn)
-	x := &proxy{front: conn, listener: listener, lingers: lingers, paths: map[netip.AddrPort]*path{}}
+	x := &proxy{front: conn, listener: listener, options: options, calls: calls, paths: map[netip.AddrPort]*path{}}
 	x.running.Go(x.carryCalls)
 	return x, nil
 }
@@ -78,17 +82,9 @@ func (x *proxy) carryCalls() {
 		} else if err != nil {
 			continue
 		}
-		switch to := x.pathOf(caller, control[:controlSize], isPacket(packet[:size], handshakePacket)); {
-		case to == nil:
-		case x.lingers == 0 || !isPacket(packet[:size], shutdownPacket):
+		if to := x.pathOf(caller, control[:controlSize], isPacket(packet[:size], handshakePacket)); to != nil {
 			conform(packet[:size])
-			_, _ = to.Write(packet[:size]) // SRT makes up for a loss
-		case !to.closing.Swap(true):
-			held := slices.Clone(packet[:size])
-			time.AfterFunc(x.lingers, func() {
-				_, _ = to.Write(held)
-				to.closing.Store(false)
-			})
+			to.toListener(packet[:size])
 		}
 	}
 	x.mu.Lock()
@@ -111,6 +107,13 @@ func (x *proxy) pathOf(caller netip.AddrPort, control []byte, opens bool) *path 
 	}
 	_ = conn.SetReadBuffer(receiveBuffer)
 	p := &path{UDPConn: conn, caller: caller, called: slices.Clone(control)}
+	p.toListener = func(packet []byte) { _, _ = conn.Write(packet) } // SRT makes up for a loss
+	p.toCaller = func(packet []byte) { _ = udp.Reply(x.front, packet, p.called, caller) }
+	toGosrt := &p.toListener
+	if x.calls {
+		toGosrt = &p.toCaller
+	}
+	*toGosrt = (&srtEnd{toGosrt: *toGosrt, idle: x.options.PeerIdleTimeout, latency: max(x.options.Latency, x.options.ReceiverLatency)}).pass
 	if x.paths[caller], x.newest = p, append(x.newest, p); len(x.newest) > maxUnaccepted {
 		if oldest := x.newest[0]; !oldest.accepted.Load() {
 			_ = oldest.Close()
@@ -135,7 +138,7 @@ func (x *proxy) carryAnswers(p *path) {
 			p.accepted.Store(true)
 		}
 		conform(packet[:size])
-		_ = udp.Reply(x.front, packet[:size], p.called, p.caller)
+		p.toCaller(packet[:size])
 	}
 	_ = p.Close()
 	x.mu.Lock()

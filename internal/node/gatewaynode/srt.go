@@ -23,7 +23,7 @@ const (
 func (g *Gateway) serveSRT(ctx context.Context, address string) error {
 	options := srt.DefaultConfig()
 	options.Latency, options.PeerIdleTimeout = srtLatency, srtIdle
-	listener, err := input.ListenSRT(ctx, address, options, srtLatency+noticeEvery, func(cause error) { g.refused("SRT", "", cause) })
+	listener, err := input.ListenSRT(ctx, address, options, func(cause error) { g.refused("SRT", "", cause) })
 	if err != nil {
 		return err
 	}
