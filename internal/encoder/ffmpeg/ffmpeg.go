@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -23,7 +24,7 @@ func Run(cmd *exec.Cmd) error {
 	runtime.LockOSThread() // Linux ends the child when the thread that forked it ends
 	defer runtime.UnlockOSThread()
 	var said tail
-	cmd.Stderr = &said
+	cmd.Stderr = io.MultiWriter(&said, cmp.Or(cmd.Stderr, io.Discard))
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("ffmpeg: %w: %s", err, strings.TrimSpace(string(said)))
 	}

@@ -35,6 +35,9 @@ func (r *Run) Arguments() []string {
 	strictness := "-loglevel error -xerror -err_detect:a crccheck+explode -err_detect:v " + checks
 	if r.cfg.Feed.Conceal {
 		strictness = "-loglevel fatal -max_error_rate 1 -flags2:v +showall"
+		if r.lane != picturesLane {
+			strictness = "-loglevel repeat+error -max_error_rate 1" // see Complained
+		}
 	}
 	args := strings.Fields(`-nostdin -copyts ` + strictness + `
 		-reinit_filter:v 0 -filter_threads 1 -threads 1 -fpsprobesize 0 -analyzeduration 3000000 -probesize 50000000 -f mpegts -i pipe:0`)

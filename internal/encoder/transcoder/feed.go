@@ -229,6 +229,7 @@ func (f *feed) arrive(u mpegts.Unit) {
 			f.admit(event{unit: mpegts.Unit{Stream: u.Stream}, lost: true})
 		}
 		if isFar {
+			f.noteFar(u)
 			return
 		}
 	}

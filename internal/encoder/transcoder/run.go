@@ -67,6 +67,7 @@ type Run struct {
 
 	gaveAt, cutAt time.Duration // when ffmpeg last gave a frame, and when its input ended
 	behind        time.Duration // how far it trails the feed
+	complaints    complaints
 
 	outlived bool // its time base, having been reached in it
 	yields   bool // its later slots to another, since it has fallen behind
@@ -313,6 +314,7 @@ func (r *Run) tick() {
 			c.owe(f.current())
 		}
 	}
+	r.giveUpUndecodable()
 	r.watchPace(reached)
 }
 

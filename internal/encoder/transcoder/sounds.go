@@ -14,6 +14,8 @@ type sound struct {
 	meter    mpegts.SoundMeter
 	steadier steadier
 	recent   []mpegts.Unit // the newest that has come unbroken
+	// When a unit last came that was too far from the pictures, and how far.
+	farAt, farBy time.Duration
 }
 
 // lose forgets all that a loss makes unsure.

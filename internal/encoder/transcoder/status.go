@@ -93,6 +93,8 @@ func (f *feed) status() Status {
 			sought = "sound for track " + t.Name
 		}
 		return Status{Condition: NoStream, Detail: f.whyNoStream(sought, f.sounds[unfed[0]], mpegts.Sound), Tracks: unfed}
+	case len(unfed) > 0 && f.whySoundIsFar() != "":
+		return Status{Condition: NoStream, Detail: f.whySoundIsFar(), Tracks: unfed}
 	case len(misfits) > 0:
 		return Status{Condition: Misfit, Detail: f.misfits[misfits[0]], Tracks: misfits}
 	case len(failing) > 0:

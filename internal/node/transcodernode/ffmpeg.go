@@ -93,6 +93,7 @@ func (p *process) Kill() { p.end(nil) }
 // live runs ffmpeg, and another for each output that has arguments in sounds. It returns once all have ended, and all that they wrote has been handed over.
 func (p *process) live(ctx context.Context, args []string, sounds [][]string) error {
 	cmd := ffmpeg.Command(ctx, args...)
+	cmd.Stderr = complaints{p}
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
 		return err
@@ -126,6 +127,16 @@ func (p *process) live(ctx context.Context, args []string, sounds [][]string) er
 		_ = to.Close()
 	}
 	return readers.Wait()
+}
+
+// complaints hands over what ffmpeg says.
+type complaints struct{ *process }
+
+func (c complaints) Write(said []byte) (int, error) {
+	c.lock.Lock()
+	defer c.lock.Unlock()
+	c.run.Complained(string(said), timeline.Now().Mono)
+	return len(said), nil
 }
 
 // encodeSound runs the ffmpeg that encodes one output's sound, and hands over what it writes.
