@@ -7,7 +7,6 @@ godebug x509negativeserial=1
 
 require (
 	github.com/Eyevinn/mp4ff v0.64.0
-	github.com/abema/go-mp4 v1.8.0
 	github.com/alecthomas/kong v1.17.0
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/beevik/etree v1.8.1
@@ -45,6 +44,7 @@ require (
 )
 
 require (
+	github.com/abema/go-mp4 v1.8.0 // indirect
 	github.com/armon/go-metrics v0.4.1 // indirect
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/boltdb/bolt v1.3.1 // indirect

@@ -34,7 +34,7 @@ Only the times at which pictures are shown are steadied. Sound already has a ste
 A sender that is ahead of real time was first held back at 1.5 s. ffmpeg starts a live source with the 5 s that it has probed, which would have stayed as delay, and in SRT as steady loss. The limit is 8 s.
 gosrt drops what it holds when a sender closes, which was the last 800 ms of every push, so the proxy delays that packet.
 
-gortmplib's `Reader` takes over 2 s to start, so raw messages are read instead.
+gortmplib's `Reader` takes over 2 s to start, and its other readers refuse much that is valid, so [the gateway has its own](reading-rtmp.md).
 
 ## Measured
 

@@ -58,6 +58,8 @@ type Media struct {
 	Bitrate int64   `json:"bitrate"`
 	Sound   bool    `json:"sound"`
 	Losses  int     `json:"losses"`
+	// Unused says why a track that is being sent is not passed on.
+	Unused string `json:"unused,omitempty"`
 }
 
 func (s Sender) String() string {

@@ -29,6 +29,7 @@ type Remuxer struct {
 	broken  map[*mpegts.Stream]bool // it has brought nothing since a loss
 	items   []Item
 	refusal error
+	flaw    error // the last that has cost a picture
 
 	media           Media
 	decoded         timeline.PTS
@@ -71,8 +72,12 @@ func (r *Remuxer) Played() time.Duration { return r.played }
 // WhyNoPictures explains a push that has brought none lately.
 func (r *Remuxer) WhyNoPictures() error {
 	switch {
-	case r.video != nil:
+	case r.video != nil && !r.broken[r.video]:
 		return errors.New("its pictures stopped")
+	case r.flaw != nil:
+		return r.flaw
+	case r.video != nil:
+		return errors.New("its pictures are damaged")
 	case slices.ContainsFunc(r.streams, func(s *mpegts.Stream) bool { return s.Kind == mpegts.Pictures }):
 		return errors.New("it brought no keyframe; send one every 2 s")
 	case r.demuxer.Tables() > 0 && len(r.streams) == 0:
@@ -141,6 +146,8 @@ func (r *Remuxer) measure(u mpegts.Unit) {
 	var step time.Duration
 	if u.Timed {
 		step, r.decoded = mpegts.Between(r.decoded, u.DTS), u.DTS
+	} else if (mpegts.Form{}).CountFields(u) == 0 {
+		return // it goes on with the last picture
 	}
 	if step > leap {
 		step = 0

@@ -2,41 +2,56 @@ package gateway
 
 import (
 	"bytes"
-	"io"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/abema/go-mp4"
-	"github.com/bluenviron/gortmplib/pkg/bytecounter"
-	"github.com/bluenviron/gortmplib/pkg/message"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
-
 	"lockstep/internal/media/mpegts"
+	"lockstep/internal/media/rtmp"
 	"lockstep/internal/media/timeline"
 )
 
 // sequenceSet is x264's for 64x64 pictures.
-var sequenceSet = []byte("\x67\x42\xc0\x0a\xda\x10\x9b\x01\x10\x00\x00\x03\x00\x10\x00\x00\x03\x03\xc0\xf1\x22\x6a")
+const (
+	sequenceSet          = "\x67\x42\xc0\x0a\xda\x10\x9b\x01\x10\x00\x00\x03\x00\x10\x00\x00\x03\x03\xc0\xf1\x22\x6a"
+	pictureSet           = "\x68\xce\x3c\x80"
+	keySlice, otherSlice = "\x65\x88\x84\x01", "\x41\x9a\x24\x01"
+)
+
+func pictureHeader(sequenceSets, pictureSets []string) rtmp.Message {
+	body := []byte("\x17\x00\x00\x00\x00\x01\x42\xc0\x0a\xff")
+	for _, sets := range [][]string{sequenceSets, pictureSets} {
+		body = append(body, byte(len(sets)))
+		for _, set := range sets {
+			body = append(append(body, 0, byte(len(set))), set...)
+		}
+	}
+	return rtmp.Message{Type: rtmp.Video, Body: body}
+}
+
+func picture(at uint32, units ...string) rtmp.Message {
+	body := []byte("\x27\x01\x00\x00\x00")
+	for _, unit := range units {
+		body = append(binary.BigEndian.AppendUint32(body, uint32(len(unit))), unit...)
+	}
+	return rtmp.Message{Type: rtmp.Video, Time: at, Body: body}
+}
+
+func sound(at uint32, body string) rtmp.Message {
+	return rtmp.Message{Type: rtmp.Audio, Time: at, Body: []byte(body)}
+}
 
 // rtmpPush returns a second of messages. Its first picture comes long after its configuration, and is no keyframe.
-func rtmpPush(from time.Duration) []message.Message {
-	all := []message.Message{
-		&message.Video{AVCConfig: &mp4.AVCDecoderConfiguration{
-			LengthSizeMinusOne:    3,
-			SequenceParameterSets: []mp4.AVCParameterSet{{NALUnit: sequenceSet}}, PictureParameterSets: []mp4.AVCParameterSet{{NALUnit: []byte{0x68, 0xce, 0x3c, 0x80}}},
-		}},
-		&message.Audio{AACConfig: &mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 48000, ChannelConfig: 2}},
-	}
+func rtmpPush(from time.Duration) []rtmp.Message {
+	all := []rtmp.Message{pictureHeader([]string{sequenceSet}, []string{pictureSet}), sound(0, "\xaf\x00\x11\x90")}
 	for i := range time.Duration(31) {
-		at, slice := (from+i*frame).Round(time.Millisecond)%(1<<32*time.Millisecond), byte(0x41)
+		at, slice := uint32((from + i*frame).Round(time.Millisecond).Milliseconds()), otherSlice
 		if i == 1 {
-			slice = 0x65
+			slice = keySlice
 		}
-		all = append(all,
-			&message.Video{ChunkStreamID: 6, FrameType: 1, Codec: message.CodecH264, PacketType: message.VideoPacketTypeAU, DTS: at, AU: []byte{0, 0, 0, 4, slice, 0x88, 0x84, byte(i) + 1}},
-			&message.Audio{ChunkStreamID: 4, Codec: message.CodecMPEG4Audio, AACType: message.AudioAACTypeAU, DTS: at, AU: []byte{1, 2, 3}})
+		all = append(all, picture(at, slice), sound(at, "\xaf\x01\x01\x02\x03"))
 	}
 	return all
 }
@@ -61,7 +76,7 @@ func hear(feed []byte) (h heard) {
 	return h
 }
 
-func remuxed(t testing.TB, messages []message.Message) []byte {
+func remuxed(t testing.TB, messages []rtmp.Message) []byte {
 	r := NewRemuxer()
 	for _, m := range messages {
 		if err := r.ReadRTMP(m); err != nil {
@@ -73,8 +88,13 @@ func remuxed(t testing.TB, messages []message.Message) []byte {
 }
 
 func TestRTMPBecomesAFeedFromItsFirstKeyframeOn(t *testing.T) {
-	for _, from := range []time.Duration{0, 5 * time.Hour, 1<<32*time.Millisecond - time.Second/2} {
-		h := hear(remuxed(t, rtmpPush(from)))
+	const ffmpegsWrap = 1 << 31 * time.Millisecond
+	for _, from := range []time.Duration{0, 5 * time.Hour, ffmpegsWrap - time.Second/2, 2*ffmpegsWrap - time.Second/2} {
+		sent := rtmpPush(from)
+		for i := 0; i < len(sent) && from < ffmpegsWrap; i++ {
+			sent[i].Time %= 1 << 31
+		}
+		h := hear(remuxed(t, sent))
 		if len(h.pictures) != 30 || len(h.sounds) != 30 || h.losses > 0 {
 			t.Fatalf("from %v it has %d pictures, %d sounds and %d losses", from, len(h.pictures), len(h.sounds), h.losses)
 		}
@@ -110,47 +130,61 @@ func TestATransportStreamKeepsItsLossesAndCues(t *testing.T) {
 }
 
 func TestWhatCannotBeUsedIsNamed(t *testing.T) {
-	for cause, m := range map[string]message.Message{
-		"neither H.264 nor HEVC": &message.VideoExSequenceStart{FourCC: message.FourCCAV1},
-		"neither AAC nor MP3":    &message.Audio{Codec: message.CodecPCMA, AU: []byte{1}},
-		"with only 5 left":       &message.Video{AU: []byte{0, 0, 0, 9, 0x65}},
+	for cause, m := range map[string]rtmp.Message{
+		`"av01"; send H.264 or HEVC`: {Type: rtmp.Video, Body: []byte("\x90av01x")},
+		`format 7"; send AAC or MP3`: sound(0, "\x72x"),
+		"960 samples; send AAC-LC":   sound(0, "\xaf\x00\x11\x94"),
+		"give ffmpeg -f flv":         {Type: 255},
 	} {
-		r := NewRemuxer()
-		_ = r.ReadRTMP(rtmpPush(0)[0])
-		if err := r.ReadRTMP(m); err == nil || !strings.Contains(err.Error(), cause) {
+		if err := NewRemuxer().ReadRTMP(m); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want %q", err, cause)
 		}
 	}
-}
-
-// FuzzRemuxer gives the same bytes to both readers. Whatever comes in, only whole packets go out.
-func FuzzRemuxer(f *testing.F) {
-	var chunks bytes.Buffer
-	w := message.Writer{BW: &chunks, BCW: bytecounter.NewWriter(io.Discard)}
-	w.Initialize()
-	for _, m := range rtmpPush(0)[2:12] {
-		if err := w.Write(m); err != nil {
-			f.Fatal(err)
+	for cause, m := range map[string]rtmp.Message{"no parameter sets": picture(0, keySlice), "do not add up": damaged} {
+		r := NewRemuxer()
+		if err := r.ReadRTMP(m); err != nil || !strings.Contains(r.WhyNoPictures().Error(), cause) {
+			t.Errorf("got %v and %v, want %q", err, r.WhyNoPictures(), cause)
 		}
 	}
-	f.Add(chunks.Bytes())
+	r := NewRemuxer()
+	if err := r.ReadRTMP(sound(0, "\xaf\x01\x21")); err != nil || !strings.Contains(r.Media().Unused, "no sequence header") {
+		t.Errorf("got %v and %+v", err, r.Media())
+	}
+}
+
+func TestJunkMakesOnlyOneLossInEachStream(t *testing.T) {
+	r := NewRemuxer()
+	_, _ = r.ReadTS(remuxed(t, rtmpPush(0))), r.Take()
+	if _ = r.ReadTS(bytes.Repeat([]byte{0x47, 0, 0}, 1000)); len(r.items) != 2 {
+		t.Errorf("it makes %d items", len(r.items))
+	}
+}
+
+// FuzzRemuxer gives the same bytes to both readers. Whatever comes in, only whole packets go out, and about as many as it is charged for.
+func FuzzRemuxer(f *testing.F) {
+	var messages []byte
+	for _, m := range slices.Concat(rtmpPush(0)[:12], []rtmp.Message{{Type: rtmp.Video, Body: []byte("\x93hvc1\x00\x00\x01\x42\x01\x03\x00\x00\x01\x26\x01\xaf")}}) {
+		messages = append(append(messages, byte(m.Type), byte(m.Time), byte(len(m.Body))), m.Body...)
+	}
+	f.Add(messages)
 	f.Add(remuxed(f, rtmpPush(0)[:12]))
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		bySRT, byRTMP := NewRemuxer(), NewRemuxer()
 		_ = bySRT.ReadTS(sent)
-		messages := message.Reader{BR: bytes.NewReader(sent), BCR: bytecounter.NewReader(nil)}
-		messages.Initialize()
-		_, _ = byRTMP.ReadRTMP(rtmpPush(0)[0]), byRTMP.ReadRTMP(rtmpPush(0)[1])
-		next := func() (m message.Message) {
-			defer func() { _ = recover() }() // as the gateway does, for the library's own faults
-			m, _ = messages.Read()
-			return m
-		}
-		for m := next(); m != nil && byRTMP.ReadRTMP(m) == nil; m = next() {
+		for rest := bytes.NewBuffer(sent); rest.Len() >= 3; {
+			h := rest.Next(3)
+			if byRTMP.ReadRTMP(rtmp.Message{Type: rtmp.Type(h[0]), Time: uint32(h[1]), Body: rest.Next(int(h[2]))}) != nil {
+				break
+			}
 		}
 		for _, r := range []*Remuxer{bySRT, byRTMP} {
-			if r.Finish(); len(NewFeed(timeline.NewRatio(30000, 1001)).Packets(r.Take()))%mpegts.PacketSize != 0 {
-				t.Error("it made part of a packet")
+			r.Finish()
+			items, charged := r.Take(), 0
+			for _, it := range items {
+				charged += it.Size()
+			}
+			if made := len(NewFeed(timeline.NewRatio(30000, 1001)).Packets(items)); made%mpegts.PacketSize != 0 || made > 3*charged {
+				t.Errorf("it made %d bytes, and was charged for %d", made, charged)
 			}
 		}
 	})

@@ -89,6 +89,7 @@ type pid struct {
 	// former is the identifier that the stream has moved from. It is read until a unit starts here.
 	former   *pid
 	pictures *pictures // nil for a stream of another kind
+	aac      AAC
 }
 
 // endsUnit reports whether nothing more of the unit under way is to come. One that states no length shows that
@@ -303,6 +304,9 @@ func (d *Demuxer) finish(state *pid) {
 	if state.stream.Kind == Cues {
 		d.cue(state.stream, u.Data)
 		return
+	}
+	if state.stream.Type == typeADTS {
+		u.Data = state.aac.complete(u)
 	}
 	ready := true
 	if state.pictures != nil {

@@ -34,6 +34,20 @@ func NewUnit(s *Stream, pts, dts timeline.PTS, data []byte) Unit {
 	return u
 }
 
+// DecodeTimes supplies them for pictures that are stamped only with when they are shown, as a Demuxer does.
+type DecodeTimes struct {
+	order decodeOrder
+	form  Form
+}
+
+// Of takes each picture in the order of decoding.
+func (d *DecodeTimes) Of(u Unit) timeline.PTS {
+	if form, ok := u.Form(); ok {
+		d.form = form
+	}
+	return d.order.decodeTime(u, d.form)
+}
+
 // AppendLoss appends a packet at which a Demuxer reports a loss in the stream.
 func (m *Muxer) AppendLoss(dst []byte, s *Stream) []byte {
 	const transportError = 0x80

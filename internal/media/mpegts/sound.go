@@ -103,7 +103,7 @@ func (s *Stream) soundFrame(h []byte, last time.Duration) (size int, length time
 	var enhanced eac3.SyncInfo
 	switch {
 	case s.Type == typeADTS && h[0] == 0xff && h[1]&0xf6 == 0xf0:
-		return int(h[3]&3)<<11 | int(h[4])<<3 | int(h[5]>>5), lasts(1024*int(h[6]&3+1), aacRates[h[2]>>2&15])
+		return adtsSize(h), lasts(1024*int(h[6]&3+1), aacRates[h[2]>>2&15])
 	case s.Type == typeLATM && h[0] == 0x56 && h[1]&0xe0 == 0xe0:
 		if h[3]&0xc0 == 0 { // it brings a configuration, of version 0; other frames go by the last
 			last = lasts(1024*int(h[3]&31<<1|h[4]>>7+1), aacRates[h[5]&7<<1|h[6]>>7])

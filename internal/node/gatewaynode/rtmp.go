@@ -8,25 +8,21 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"path"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/bluenviron/gortmplib"
-	"github.com/bluenviron/gortmplib/pkg/amf0"
-	"github.com/bluenviron/gortmplib/pkg/message"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"lockstep/internal/media/rtmp"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
 )
 
 const (
 	// A caller has handshakeWithin, and maxHandshake bytes, to show its key.
-	handshakeWithin, maxHandshake = 10 * time.Second, 64 << 10
-	// maxMessage is a little over the library's own limit on one message. It also bounds all that are unfinished.
-	maxMessage = 11 << 20
+	handshakeWithin, maxHandshake = 10 * time.Second, rtmp.MaxHandshake
+	// maxMessage allows for the headers of the largest message's chunks.
+	maxMessage = rtmp.MaxMessage + 1<<20
 	// lastWordsWithin is how long a sender is given to read why it is turned away.
 	lastWordsWithin        = time.Second
 	rereadCertificateEvery = time.Minute
@@ -74,7 +70,7 @@ func (g *Gateway) takeRTMP(ctx context.Context, c *rtmpConn, secure *tls.Config,
 		}
 		return
 	}
-	p, err := g.admit(ctx, path.Base(c.rtmp.URL.Path), c.protocol, from, wantedWithin)
+	p, err := g.admit(ctx, c.rtmp.Key, c.protocol, from, wantedWithin)
 	if err != nil {
 		c.turnAway(err)
 		return
@@ -91,13 +87,13 @@ func (g *Gateway) takeRTMP(ctx context.Context, c *rtmpConn, secure *tls.Config,
 	c.turnAway(cause)
 }
 
-// rtmpConn is a caller's connection. It reads no more than it is allowed, since the library holds whatever it is sent.
+// rtmpConn is a caller's connection. It reads no more than it is allowed.
 type rtmpConn struct {
 	net.Conn
 	in       *bufio.Reader
 	allowed  int
 	protocol string
-	rtmp     gortmplib.ServerConn
+	rtmp     *rtmp.Conn
 }
 
 func (c *rtmpConn) Read(p []byte) (int, error) {
@@ -115,7 +111,7 @@ func (c *rtmpConn) interrupt() {
 	_ = c.SetWriteDeadline(time.Now().Add(lastWordsWithin))
 }
 
-// survive turns a panic of the library's parsers, which read what strangers send, into an error of that connection.
+// survive turns a panic of the parsers, which read what strangers send, into an error of that connection.
 func survive(err *error) {
 	if p := recover(); p != nil {
 		*err = fmt.Errorf("it is not valid RTMP: %v", p)
@@ -125,15 +121,12 @@ func survive(err *error) {
 func (c *rtmpConn) shakeHands(secure *tls.Config) (err error) {
 	const tlsHandshake = 0x16
 	defer survive(&err)
-	c.in, c.allowed, c.protocol, c.rtmp.RW = bufio.NewReaderSize(c.Conn, 32<<10), maxHandshake, "RTMP", c
+	var link io.ReadWriter = c
+	c.in, c.allowed, c.protocol = bufio.NewReaderSize(c.Conn, 32<<10), maxHandshake, "RTMP"
 	if first, _ := c.in.Peek(1); len(first) == 1 && first[0] == tlsHandshake {
-		c.protocol, c.rtmp.RW = "RTMPS", tls.Server(c, secure)
+		c.protocol, link = "RTMPS", tls.Server(c, secure)
 	}
-	if err = c.rtmp.Initialize(); err == nil {
-		err = c.rtmp.AcceptConn()
-	}
-	if err == nil && !c.rtmp.Publish {
-		err = errors.New("this address only takes pushes")
+	if c.rtmp, err = rtmp.Accept(link); errors.Is(err, rtmp.ErrPlayer) {
 		c.turnAway(err)
 	}
 	return err
@@ -141,16 +134,14 @@ func (c *rtmpConn) shakeHands(secure *tls.Config) (err error) {
 
 func (c *rtmpConn) receive(p *push) (err error) {
 	defer survive(&err)
-	for err = c.rtmp.AcceptAction(); err == nil; err = p.passOn(maxMessage - c.allowed) {
+	for err = c.rtmp.Start(); err == nil; err = p.passOn(maxMessage - c.allowed) {
 		time.Sleep(p.overrun()) // so a sender that reads a file is held to real time
 		c.allowed = maxMessage
 		m, err := c.rtmp.Read()
 		if err == nil {
 			err = p.remuxer.ReadRTMP(m)
 		}
-		if err != nil && strings.HasPrefix(err.Error(), "unsupported") { // the library's errors have no types
-			return fmt.Errorf("%w; send H.264 or HEVC, and AAC", err)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -159,10 +150,8 @@ func (c *rtmpConn) receive(p *push) (err error) {
 
 // turnAway tells the sender why. It then reads on, since closing with bytes unread could discard that.
 func (c *rtmpConn) turnAway(cause error) {
-	const statusChunks, firstStream = 5, 0x1000000
-	status := amf0.Object{{Key: "level", Value: "error"}, {Key: "code", Value: "NetStream.Publish.Rejected"}, {Key: "description", Value: cause.Error()}}
 	_ = c.SetDeadline(time.Now().Add(lastWordsWithin))
-	if c.rtmp.Write(&message.CommandAMF0{ChunkStreamID: statusChunks, MessageStreamID: firstStream, Name: "onStatus", Arguments: []any{nil, status}}) == nil {
+	if c.rtmp.Reject(cause) == nil {
 		_, _ = io.CopyN(io.Discard, c.Conn, maxMessage)
 	}
 }

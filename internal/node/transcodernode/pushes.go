@@ -85,6 +85,8 @@ func (f *Feeds) onlyThrough(of *feed) string {
 	return sites[0]
 }
 
+func isSound(t config.Track) bool { return t.Kind == config.Audio }
+
 // pushStatus adds to the transcoder's Status what the gateways know. Before the channel reads the push, that is all there is.
 func (f *feed) pushStatus(r *receiver, status transcoder.Status) transcoder.Status {
 	sender, known := f.pushes.Sender(f.keyOf(r.address))
@@ -96,6 +98,8 @@ func (f *feed) pushStatus(r *receiver, status transcoder.Status) transcoder.Stat
 	case sender.Ended != "":
 		status.Condition, status.Detail = transcoder.NoPackets, sender.String()
 	case status.Condition != transcoder.Working && status.Condition != transcoder.NoPackets:
+	case sender.Unused != "" && status.Condition == transcoder.Working && slices.ContainsFunc(f.cfg.Tracks, isSound):
+		status.Condition, status.Detail = transcoder.NoStream, sender.Unused
 	case known:
 		status.Detail = sender.String() + status.Concealed
 	default:
