@@ -13,6 +13,7 @@ import (
 	"lockstep/internal/base/disk"
 	"lockstep/internal/control/api"
 	"lockstep/internal/control/client"
+	"lockstep/internal/control/state"
 	"lockstep/internal/operator/balance"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
@@ -51,7 +52,11 @@ func (c *placeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.path(), err)
 	}
-	if err := disk.WriteFile(c.File, text, 0o644); err != nil {
+	source, err := os.Stat(c.path())
+	if err == nil { // the copy has the same secrets
+		err = disk.WriteFile(c.File, text, source.Mode().Perm())
+	}
+	if err != nil {
 		return err
 	}
 	fmt.Printf("Wrote %s. ", c.File)
@@ -68,6 +73,11 @@ func (c *placeCmd) move(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	active, err := control.Channels(ctx, string(state.Active), "")
+	if err != nil {
+		return err
+	}
+	keepOnly(exported.File, active)
 	dir := filepath.Dir(c.path())
 	proposal, text, err := c.propose(config.Parse, exported.File.Join(nil), dir)
 	if err != nil {
@@ -101,6 +111,17 @@ func (c *placeCmd) move(ctx context.Context) error {
 		}
 		return printProposal(proposal)
 	})
+}
+
+// keepOnly takes the other channels out of a file. An export has some archived ones, which no node runs, and which cannot be moved.
+func keepOnly(file *document.File, channels []api.Listed) {
+	all := file.Channels
+	file.Channels = map[string]document.Document{}
+	for _, ch := range channels {
+		if keys, has := all[ch.Name]; has {
+			file.Channels[ch.Name] = keys
+		}
+	}
 }
 
 // propose returns the moves for a cluster file, and the file with them.

@@ -9,7 +9,7 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-func clusterWithChannel(t *testing.T, keys string) *config.Cluster {
+func fileWithChannel(keys string) string {
 	text := "version: 1\nsource: {name: source, address: 'source:1'}\nsites:\n"
 	for _, site := range []string{"a", "b", "c"} {
 		text += fmt.Sprintf("  - {name: %s, stores: [{name: %[1]s-store, address: '%[1]s:1', data: d}], encoders: [{name: %[1]s-encoder, address: '%[1]s:2'}]}\n", site)
@@ -18,9 +18,12 @@ func clusterWithChannel(t *testing.T, keys string) *config.Cluster {
 	for _, region := range []string{"north", "south"} {
 		text += fmt.Sprintf("  - {name: %s, archive: {dir: %[1]s}, packagers: [{name: %[1]s-1, address: '%[1]s:1', viewers: ':80', data: d}]}\n", region)
 	}
-	text += "ladders:\n  sd: [{name: v, kind: video, rate: 25, bitrate: 1M, width: 640, height: 360}]\n" +
+	return text + "ladders:\n  sd: [{name: v, kind: video, rate: 25, bitrate: 1M, width: 640, height: 360}]\n" +
 		"channels:\n  - {name: news, ladder: sd, start: 2030-01-01T00:00:00Z" + keys + "}\n"
-	cluster, _, err := config.ParseInherited([]byte(text), "/cluster")
+}
+
+func clusterWithChannel(t *testing.T, keys string) *config.Cluster {
+	cluster, _, err := config.ParseInherited([]byte(fileWithChannel(keys)), "/cluster")
 	if err != nil {
 		t.Fatal(err)
 	}

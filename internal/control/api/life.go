@@ -53,6 +53,7 @@ func (s *Server) FollowInputs(ctx context.Context) error {
 		if step == (inputs.Step{}) {
 			return
 		}
+		cameAt := room.Now().Add(-step.StartedAgo) // the edit may be made much later, behind others that are refused
 		edits[ch.Name] = func(d *draft.Draft) error {
 			record, err := d.Channel(ch.Name)
 			switch {
@@ -62,7 +63,7 @@ func (s *Server) FollowInputs(ctx context.Context) error {
 				return d.EndChannel(ch.Name)
 			}
 			if d.Reach(ch.Name, step.Turn, step.Detail); step.Turn == state.InputUp {
-				return d.StartWithPush(ch.Name, step.StartedAgo)
+				return d.StartWithPush(ch.Name, cameAt)
 			}
 			return nil
 		}

@@ -96,3 +96,26 @@ func TestAPushThatCouldNotWorkIsRefused(t *testing.T) {
 		maria.refused(422, cause, "PUT /v1/channels/final", `{"ladder": "hd", "feed": {`+feed+`}}`)
 	}
 }
+
+func TestAFileLeavesAStreamKeyToTheClusterUnlessItEditsThat(t *testing.T) {
+	const named, edited = ", key: streamkey-0123456789abcdef", "streamkey-fedcba9876543210"
+	file := func(feed string) string {
+		return withGateways(planText(1, "  - {name: final, ladder: hd, start: 2031-01-01T00:00:00Z, feed: {input: push"+feed+"}}\n"))
+	}
+	for _, key := range []string{"", named} {
+		for _, base := range []string{"", file(key)} {
+			c := newCluster(t, file(key))
+			c.operator().expect(200, "POST /v1/channels/final/push/rotate", "")
+			rotated := c.pushOf("final").Key
+			c.admin().expect(200, "POST /v1/apply", forced(c.application(file(key), base)))
+			c.admin().expect(200, "POST /v1/apply", c.application(file(key+", backup: push"), base))
+			if now := c.pushOf("final"); now.Key != rotated || now.Backup.Key == "" {
+				t.Errorf("the key was rotated to %s, and the channel now has %+v", rotated, now)
+			}
+			c.admin().expect(200, "POST /v1/apply", forced(c.application(file(", key: "+edited), base)))
+			if now := c.pushOf("final").Key; now != edited {
+				t.Errorf("an edit of the key has left %s", now)
+			}
+		}
+	}
+}

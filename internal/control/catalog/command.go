@@ -21,6 +21,7 @@ type Command struct {
 
 	// From the packagers' progress; see Tally.
 	Advance *Advance `json:"advance,omitempty"`
+	Rewind  *Rewind  `json:"rewind,omitempty"`
 	Claim   *Claim   `json:"claim,omitempty"`
 	Reach   *Reach   `json:"reach,omitempty"`
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
@@ -85,6 +86,12 @@ type Advance struct {
 	Latest Time `json:"latest"`
 }
 
+// Rewind takes the catalog back to the present, after the cluster's time was ahead and has been corrected. What has expired of the
+// past stays so, and all that is to come is kept as any recording is. It needs outcome.Accounted.
+type Rewind struct {
+	To Time `json:"to"`
+}
+
 // Claim says that a region records in an archive. Nothing is deleted from one that it has not claimed.
 type Claim struct {
 	Region  string `json:"region"`
@@ -136,6 +143,7 @@ func (c Command) change() (change, error) {
 	set = appendSet(set, c.Suspend)
 	set = appendSet(set, c.Import)
 	set = appendSet(set, c.Advance)
+	set = appendSet(set, c.Rewind)
 	set = appendSet(set, c.Claim)
 	set = appendSet(set, c.Reach)
 	set = appendSet(set, c.CatchUp)

@@ -43,7 +43,7 @@ const (
 type State struct {
 	// Serial counts the changes of rules.
 	Serial uint64 `json:"serial,omitzero"`
-	// Mark is the time from which every retention counts back. It is never ahead of the present, and only rises.
+	// Mark is the time from which every retention counts back. It is never ahead of the present, and falls only by a Rewind.
 	Mark Time `json:"mark,omitzero"`
 	// Latest is the latest that the present could be at the last Advance or change of rules. Notices count from no earlier.
 	Latest Time `json:"latest,omitzero"`

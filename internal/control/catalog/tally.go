@@ -14,6 +14,11 @@ const (
 	// idleAdvanceEvery is for a cluster that deletes nothing. Its notices still have to end.
 	idleAdvanceEvery = time.Hour
 
+	// farAhead is more than members' times differ by, also after a restart.
+	farAhead = 2 * time.Minute
+	// beyondAnySource is more than a source may be ahead by. A slot that is later still was decided under a wrong time.
+	beyondAnySource = 2 * time.Hour
+
 	// ReachEvery is how far an archive comes, at most, before that is recorded.
 	ReachEvery = 10 * time.Minute
 )
@@ -63,6 +68,8 @@ type Tally struct {
 	Idle bool
 	// Assumed is how much of the leader's time may not have passed. Sources and packagers may go by the same clocks, so the Mark stays that far back.
 	Assumed time.Duration
+	// MayRewind says that the leader's time is beyond doubt, and that every member knows a Rewind.
+	MayRewind bool
 
 	heard map[string]Progress // by packager
 
@@ -82,12 +89,20 @@ func (t *Tally) Hear(p Progress) {
 func (t *Tally) Due(s *State, packagers map[string][]string, at time.Time) (commands []Command) {
 	// The word of a packager that has left must not count when its region is put back.
 	maps.DeleteFunc(t.heard, func(name string, word Progress) bool { return !slices.Contains(packagers[word.Region], name) })
+	if t.MayRewind && !s.Suspended && s.Mark > At(at.Add(farAhead)) {
+		clear(t.heard)
+		return []Command{{Rewind: &Rewind{At(at)}}}
+	}
 	var newest Time
 	for _, word := range t.heard {
 		newest = max(newest, word.Newest)
 	}
+	reachable := newest
+	if newest > At(at.Add(beyondAnySource)) {
+		reachable = At(at.Truncate(maxAdvanceEvery))
+	}
 	for _, region := range slices.Sorted(maps.Keys(packagers)) {
-		commands = append(commands, t.dueIn(s, region, t.wordsOf(packagers[region]), newest)...)
+		commands = append(commands, t.dueIn(s, region, t.wordsOf(packagers[region]), reachable)...)
 	}
 	if t.every == 0 || t.everySerial != s.Serial {
 		t.every, t.everySerial = s.AdvanceEvery(), s.Serial

@@ -160,7 +160,7 @@ func (ap *applying) mergeTouched(key string, v versions) (said, last document.Do
 	if !ap.fromExport {
 		v.replaced = ap.replacedAfter(key, ap.applied.Revision)
 	}
-	value, last, err := ap.merge(key, v)
+	value, last, err := ap.mergeAroundStreamKey(key, v)
 	kind, name := document.SplitKey(key)
 	if kind == document.Channel && v.last == "" && v.current != "" && ap.record(name).Stage == state.Archived {
 		last = "" // see state.Applied.HadArchivedSince

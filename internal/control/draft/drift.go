@@ -46,7 +46,7 @@ func (ap *applying) restores(key string, wanted document.Document) bool {
 }
 
 // lastingKeys can end a match or delete a recording, so only an edit sets them.
-var lastingKeys = []string{"start", "end", "retention", "archive_retention"}
+var lastingKeys = []string{"start", "start_with_push", "end", "retention", "archive_retention"}
 
 // restored returns what force makes of a key that the operator has not edited. It takes away nothing that the API has added,
 // such as a hold, a blackout or an output.

@@ -93,14 +93,48 @@ func (d *Draft) inquireOfEarlierVoters(e *edit, old, next *config.Cluster) {
 
 // changedBooking asks only that its voters answer, unless the plan has had others for it.
 func (d *Draft) changedBooking(e *edit, old *config.Cluster) EarlierBooking {
-	b, voters := EarlierBooking{Channel: e.was.Name}, old.VotersAtStart(e.was)
+	b, voters, possible := EarlierBooking{Channel: e.was.Name}, d.presentVoters(old, e.was), possibleVoters(old, e.was)
 	for site, name := range voters {
-		b.stores[site] = []string{name}
+		b.stores[site], possible[site] = []string{name}, slices.DeleteFunc(possible[site], d.isUnstarted)
 	}
-	if !areOnly(possibleVoters(old, e.was), voters) {
+	if !areOnly(possible, voters) {
 		b.voters, b.edition = voters, d.topology.EditionAt(max(e.record.Revision, d.topology.Revision))
+		return b
+	}
+	for site := range b.stores {
+		b.stores[site] = slices.DeleteFunc(b.stores[site], d.isUnstarted)
 	}
 	return b
+}
+
+// presentVoters returns the stores that the plan gives a booking's first slot, as far as they can have taken it over. One that
+// has never run has not, and will never hear of a booking that is changed now.
+func (d *Draft) presentVoters(c *config.Cluster, ch *config.Channel) config.VoterSet {
+	voters := c.VotersAtStart(ch)
+	for site, line := range possibleVoters(c, ch) {
+		before := line[:max(slices.Index(line, voters[site]), 0)]
+		if started := slices.DeleteFunc(before, d.isUnstarted); d.isUnstarted(voters[site]) && len(started) > 0 {
+			voters[site] = started[len(started)-1]
+		}
+	}
+	return voters
+}
+
+// votersAfterChange returns the first voters of a booking that is changed. At a site where no store can have had the earlier one,
+// they are those of a new booking.
+func (d *Draft) votersAfterChange(e *edit, old *config.Cluster) config.VoterSet {
+	voters, asNew := d.presentVoters(old, e.was), e.next.FirstVoters
+	for site, store := range voters {
+		if d.isUnstarted(store) {
+			voters[site] = asNew[site]
+		}
+	}
+	return voters
+}
+
+func (d *Draft) isUnstarted(store string) bool {
+	_, is := d.topology.IsUnstarted(store)
+	return is
 }
 
 // deletedBooking asks every store that may have been a voter. NoteLastVoters rules the earlier ones out.

@@ -221,7 +221,7 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 		r.FirstVoters, r.Created, r.Imported, r.Settled = next.FirstVoters(ch), 0, false, config.VoterSet{}
 	}
 	if e.changesBooking() {
-		r.FirstVoters = old.Nodes().VotersAtStart(e.was)
+		r.FirstVoters = d.votersAfterChange(e, old.Nodes())
 	}
 	if e.restores() {
 		d.completeRestored(e)

@@ -47,13 +47,13 @@ func (d *Draft) finishMilestones(nodes *config.Cluster) {
 
 // StartWithPush starts a channel that awaits one, with the segment in which it came, since when its encoders have kept it.
 // From then on its keys are an ordinary channel's.
-func (d *Draft) StartWithPush(name string, cameAgo time.Duration) error {
+func (d *Draft) StartWithPush(name string, cameAt time.Time) error {
 	record, ch, err := d.parsed(name)
 	if err != nil || !ch.AwaitsPush() || d.hasStarted(ch) {
 		return err
 	}
 	joined := ch.Joined()
-	start := joined.Start(max(joined.SlotAt(d.now.Add(-cameAgo)), joined.EarliestSlot()))
+	start := joined.Start(max(joined.SlotAt(cameAt), joined.EarliestSlot()))
 	keys := record.Keys.Keys()
 	keys["start"] = timeText(start)
 	delete(keys, "start_with_push")

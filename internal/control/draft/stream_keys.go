@@ -2,6 +2,7 @@ package draft
 
 import (
 	"reflect"
+	"slices"
 
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
@@ -13,11 +14,10 @@ import (
 func keepStreamKey(keys document.Keys, own document.Document) {
 	feed, _ := keys["feed"].(document.Keys)
 	was, _ := own.Keys()["feed"].(document.Keys)
-	isPushed := document.Text(feed["input"]) == config.PushInput || document.Text(feed["backup"]) == config.PushInput
 	switch {
-	case !isPushed && reflect.DeepEqual(feed["key"], was["key"]):
+	case !isPushed(feed) && reflect.DeepEqual(feed["key"], was["key"]):
 		delete(feed, "key")
-	case !isPushed || feed["key"] != nil:
+	case !isPushed(feed) || feed["key"] != nil:
 	case was["key"] != nil:
 		feed["key"] = was["key"]
 	default:
@@ -40,4 +40,51 @@ func (d *Draft) checkPush(e *edit, nodes *config.Cluster) error {
 func hasFeedKey(keys document.Document, key string) bool {
 	feed, _ := keys.Keys()["feed"].(document.Keys)
 	return feed[key] != nil
+}
+
+// mergeAroundStreamKey is merge, but a channel keeps its stream key unless the operator has edited that. The cluster deals and
+// rotates keys, which is no conflict with an edit of the feed, and not even force brings back one that may have leaked.
+func (ap *applying) mergeAroundStreamKey(key string, v versions) (value, last document.Document, err error) {
+	if kind, _ := document.SplitKey(key); kind != document.Channel || streamKeyOf(v.current) == nil || ap.editsStreamKey(key, v) {
+		return ap.merge(key, v)
+	}
+	inFile, inPlan := streamKeyOf(v.wanted), streamKeyOf(v.current)
+	v.current, v.replaced = withStreamKey(v.current, inFile), slices.Clone(v.replaced)
+	for i, replaced := range v.replaced {
+		v.replaced[i] = withStreamKey(replaced, inFile)
+	}
+	value, last, err = ap.merge(key, v)
+	return withStreamKey(value, inPlan), last, err
+}
+
+func (ap *applying) editsStreamKey(key string, v versions) bool {
+	isInFile := func(other document.Document) bool { return streamKeyOf(other) == streamKeyOf(v.wanted) }
+	if ap.hasBase || ap.fromExport {
+		return !isInFile(v.base)
+	}
+	return !isInFile(v.said) && !slices.ContainsFunc(ap.replacedAfter(key, 0), isInFile)
+}
+
+// streamKeyOf returns a channel's as a string, or nil.
+func streamKeyOf(channel document.Document) any {
+	feed, _ := channel.Keys()["feed"].(document.Keys)
+	if key, isText := feed["key"].(string); isText {
+		return key
+	}
+	return nil
+}
+
+// withStreamKey leaves a channel as it is unless it has a push.
+func withStreamKey(channel document.Document, key any) document.Document {
+	keys := channel.Keys()
+	feed, _ := keys["feed"].(document.Keys)
+	if !isPushed(feed) {
+		return channel
+	}
+	feed["key"] = key
+	return document.Of(document.WithoutNulls(keys))
+}
+
+func isPushed(feed document.Keys) bool {
+	return document.Text(feed["input"]) == config.PushInput || document.Text(feed["backup"]) == config.PushInput
 }

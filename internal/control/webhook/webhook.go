@@ -24,6 +24,7 @@ import (
 	"lockstep/internal/control/state"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
+	"lockstep/internal/transport/outside"
 )
 
 const (
@@ -37,8 +38,7 @@ const (
 	maxAnswer = 4 << 10
 )
 
-// client follows no redirect, since that would send a signed request to an address which the plan does not name.
-var client = &http.Client{Timeout: answerWithin, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+var client = outside.Client(nil)
 
 // Sender serves the backlogs of one member's state. It is safe for concurrent use.
 type Sender struct {
@@ -121,7 +121,9 @@ func (s *Sender) deliver(ctx context.Context, name string, hook config.Webhook, 
 	last := batch[len(batch)-1].ID
 	id, timestamp := batch[0].ID+"-"+last, strconv.FormatInt(s.Now().Unix(), 10)
 	body := []byte(document.Of(map[string]any{"events": batch}))
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, hook.URL, bytes.NewReader(body))
+	asking, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	request, err := http.NewRequestWithContext(asking, http.MethodPost, hook.URL, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ import (
 	"lockstep/internal/control/state"
 	"lockstep/internal/control/webhook"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/plan/document"
 	"lockstep/internal/transport/pki"
@@ -210,6 +211,7 @@ func (m *member) due(leads bool) (commands []catalog.Command) {
 	m.tally.Retention, m.tally.Editions, m.tally.Excused = m.node.known().Retention, editions, excused
 	active, _ := m.state.Tagged(state.ActiveTag)
 	now := m.Now().Add(-m.node.time.now().Unproven)
+	m.tally.MayRewind = m.node.known().Gate.Writes(outcome.Accounted) && m.node.time.vouchesFor(now)
 	m.tally.Idle = !slices.ContainsFunc(active, func(ch *state.Channel) bool { return ch.Start.Before(now) })
 	packagers := map[string][]string{}
 	for _, p := range m.node.known().Packagers() {

@@ -116,6 +116,12 @@ func (k *timekeeper) certain() time.Time {
 	return steady.Certain(host)
 }
 
+// vouchesFor reports whether the node's agreed time and its host's clock both bear a time out.
+func (k *timekeeper) vouchesFor(now time.Time) bool {
+	steady, host := k.read()
+	return steady.Basis == timeline.Agreed && max(steady.Step(host).Abs(), now.Sub(host.Wall).Abs()) <= timeline.MaxSlewed
+}
+
 func (k *timekeeper) status() (status TimeStatus) {
 	steady, host := k.read()
 	if step := steady.Step(host); step.Abs() > timeline.MaxSlewed {

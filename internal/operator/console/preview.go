@@ -10,10 +10,10 @@ import (
 
 	"lockstep/internal/packager/secrets"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/transport/outside"
 )
 
-// previews follows no redirect, which would take the secret along.
-var previews = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+var previews = outside.Client(nil)
 
 // servePreview fetches a file of the output live from one of the plan's packagers, for the page's player. So a browser needs no
 // way to the packagers, and never has the output's secret. No header passes in either direction.

@@ -22,6 +22,7 @@ import (
 	"lockstep/internal/protect/cpix"
 	"lockstep/internal/protect/wrapping"
 	"lockstep/internal/protocol/presentation"
+	"lockstep/internal/transport/outside"
 )
 
 const (
@@ -50,19 +51,14 @@ func (s *Sources) server(name, roots string) (*server, error) {
 	if known != nil && known.roots == roots {
 		return known, nil
 	}
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxRequests, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: timeout}
 	pool, err := certificates(roots)
 	if err != nil {
 		return nil, err
 	}
-	if pool != nil {
-		transport.TLSClientConfig = &tls.Config{RootCAs: pool}
-	}
-	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse } // a redirect could lead off TLS
 	if s.servers == nil {
 		s.servers = map[string]*server{}
 	}
-	s.servers[name] = &server{roots, &http.Client{Transport: transport, CheckRedirect: stay}, semaphore.NewWeighted(maxRequests), semaphore.NewWeighted(maxRequests)}
+	s.servers[name] = &server{roots, outside.Client(pool), semaphore.NewWeighted(maxRequests), semaphore.NewWeighted(maxRequests)}
 	return s.servers[name], nil
 }
 
