@@ -10,5 +10,6 @@
 What had expired of the past stays so, notices keep the time that they had left, and every region must say anew what it has. A slot from the wrong time no longer counts towards a reach.
 
 **Cost.** A new command in the log, behind version 6. If the wrong time lasted for longer than a retention, what expired of it is owed again, and is reported as lost until `archive abandon`.
+A recording of the wrong time is kept until the mark reaches it, and `status` meanwhile says that expiry waits.
 
 **Test.** `TestOnceATimeThatWasAheadIsCorrectedNewRecordingsAreKept`.

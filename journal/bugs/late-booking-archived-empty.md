@@ -1,4 +1,4 @@
-# A booking that is committed after its end is archived with no slots, and reported as lost (open)
+# A booking that is committed after its end is archived with no slots, and reported as lost
 
 **Found by** the audit's check `wrong-end`. A match of 12 s was booked as the control log lost its quorum, and the entry was committed two minutes later. An earlier audit had a finding with the same answer, which was not traced.
 
@@ -7,6 +7,9 @@
 **Cause.** The leader archives an ended channel once the catalog shows that the archives have passed its end, unless a store says that it keeps some of it.
 The archives had passed it before anyone knew of it, and it was archived before its stores had decided a slot.
 
-**Why it is open.** A store that has yet to hear of a channel answers as one does that has lost its disk. Waiting for those could keep a channel active for ever. The log tells the operator to run `lockstep archive abandon`.
+**Fix.** A store that has yet to hear of a channel answers as one does that has lost its disk, but the log records whether stores have ever decided a channel's end.
+Without that, a channel which no store knows stays active for the day that silent stores get.
 
-**Test.** `TestAMatchThatNoStoreHasHeardOfIsNotArchived` is marked.
+**Cost.** A match whose stores all lost their disks before its end, and never learn of it again, is archived a day later.
+
+**Test.** `TestAMatchThatNoStoreHasHeardOfIsNotArchived`.

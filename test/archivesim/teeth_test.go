@@ -22,7 +22,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"a second change ends the first's notice", "control/catalog/rules.go", "max(was.keeps(), atLeast)", "max(r.Retention.Planned, atLeast)"},
 	{"confirming one channel confirms all", "control/catalog/rules.go", "	if channel == \"\" {\n		r :=", "	if true {\n		r :="},
 	{"a hold keeps only its first slot", "control/catalog/plan.go", "Range(StartOf(ch, first-first%span), until)", "Range(At(h.From), min(until, StartOf(ch, first+1)))"},
-	{"the mark follows the leader's clock", "control/catalog/tally.go", "Mark: min(At(at), newest)", "Mark: At(at)"},
+	{"the mark follows the leader's clock", "control/catalog/tally.go", "Mark: min(At(at.Add(-t.Assumed)), newest)", "Mark: At(at)"},
 	{"notices count from the leader's clock", "control/catalog/command.go", "max(At(at), s.Latest, s.Mark)", "At(at)"},
 	{"a longer retention owes what had expired", "control/catalog/rules.go", "	after.Excused = is.excusing(was.excused()).Excused\n", ""},
 	{"a late hold owes what had expired", "control/catalog/rules.go", "		after = after.with(region, is.excusing(was.excused()))\n", ""},

@@ -106,6 +106,9 @@ func (s *Server) withoutUnarchived(ctx context.Context, names []string) []string
 		if slices.Contains(recorded, name) {
 			return false
 		}
+		if s.mayBeUndecided(name, storesOf[name], answers) && !slices.Contains(waitedFor, name) {
+			return true
+		}
 		held := plan.Holdings(answers, name, storesOf[name])
 		if !held.Recorded() && !slices.Contains(reached, name) {
 			return true
@@ -115,4 +118,15 @@ func (s *Server) withoutUnarchived(ctx context.Context, names []string) []string
 			return mayHaveLate && !collectsLater || held.Release(store, plan.Given(name, store)) != nil
 		})
 	})
+}
+
+// mayBeUndecided reports whether neither the log nor a store shows that a channel has been decided to its end. A booking that is
+// committed after its end is behind the archives' reach from the start.
+func (s *Server) mayBeUndecided(name string, stores []string, answers draft.Answers) bool {
+	isDone := func(store string) bool {
+		says, knows := answers[store][name]
+		return says.Ended || knows && says.Top == 0 // one that only holds copies gives no Top
+	}
+	recordsLives := s.state.Topology().Gate().Writes(outcome.Recorded)
+	return recordsLives && !s.state.Life(name).IsOver() && !slices.ContainsFunc(stores, isDone)
 }

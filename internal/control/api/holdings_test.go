@@ -15,7 +15,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/holdings"
-	"lockstep/test/openbug"
 )
 
 // storesKeep has every store but the silent ones answer, and some say that they may not free a channel's slots.
@@ -198,7 +197,6 @@ func TestAMatchThatEveryRegionHasIsArchivedThoughAnotherChannelHoldsTheCatalogBa
 
 // Its booking was committed only after its end, so the archives had gone on without it.
 func TestAMatchThatNoStoreHasHeardOfIsNotArchived(t *testing.T) {
-	early := openbug.Expect(t, "late-booking-archived-empty", "it is archived")
 	c := newCluster(t, planText(1, ""))
 	c.operator().expect(201, "PUT /v1/channels/final", `{"ladder": "hd", "end": `+c.in(time.Minute)+`}`)
 	c.wait(time.Hour)
@@ -206,7 +204,12 @@ func TestAMatchThatNoStoreHasHeardOfIsNotArchived(t *testing.T) {
 	c.storesSay("news", draft.StoreSays{})
 	c.must(c.members[0].ArchiveEnded(t.Context()))
 	if c.plan().Channel("final").Stage == state.Archived {
-		early.Errorf("it is archived, though no store has decided a slot of it")
+		t.Error("it is archived, though no store has decided a slot of it")
+	}
+	c.wait(silentStoreWait)
+	c.must(c.members[0].ArchiveEnded(t.Context()))
+	if c.plan().Channel("final").Stage != state.Archived {
+		t.Error("it stays active for good")
 	}
 }
 

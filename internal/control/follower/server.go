@@ -63,6 +63,8 @@ type Server struct {
 	// node gives the share up only after it has succeeded.
 	Fork   func(ctx context.Context, node string, items []Item) error
 	Shares *Collector // may be nil
+	// Screen, unless it is nil, returns what a node may have of some items. It may be slow, so the log is not held meanwhile.
+	Screen func(ctx context.Context, items []Item) ([]Item, error)
 }
 
 // Serve answers the follower at the node with that name.
@@ -72,6 +74,9 @@ func (s Server) Serve(w http.ResponseWriter, r *http.Request, node string) {
 		return
 	}
 	a, err := s.answer(r.Context(), node, q)
+	if err == nil && s.Screen != nil {
+		a.Changes.Items, err = s.Screen(r.Context(), a.Changes.Items)
+	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return

@@ -25,7 +25,13 @@ func (m *member) serveFollower(w http.ResponseWriter, r *http.Request) {
 		server.Fork = func(context.Context, string, []follower.Item) error { return nil }
 	}
 	m.noteStarting(peer.Name)
-	server.Source = screenedSource{m.state, peer}
+	server.Screen = func(ctx context.Context, items []follower.Item) ([]follower.Item, error) {
+		var tags []string
+		if topology := m.state.Topology(); topology != nil {
+			tags = topology.TagsOf(peer.Name)
+		}
+		return m.node.screened.screen(ctx, items, peer, tags)
+	}
 	server.Serve(w, r, peer.Name)
 }
 

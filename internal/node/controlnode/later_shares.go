@@ -36,7 +36,10 @@ func (n *Node) serveShare(w http.ResponseWriter, r *http.Request) {
 		if p := n.plan.Load(); p != nil && p.topology != nil {
 			tags = p.topology.TagsOf(peer.Name)
 		}
-		share.Items = screen(slices.DeleteFunc(share.Items, state.IsReceipt), peer, tags)
+		share.Items, err = n.screened.screen(r.Context(), slices.DeleteFunc(share.Items, state.IsReceipt), peer, tags)
+		if err != nil {
+			return // the caller has gone
+		}
 	}
 	replyWithPlan(w, r, share)
 }

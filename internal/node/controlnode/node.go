@@ -89,6 +89,8 @@ type Node struct {
 	ownFile  ownFile
 	live     *config.Live // set before planned is closed
 	planned  chan struct{}
+
+	screened screenings
 }
 
 // plan is what the share last gave.

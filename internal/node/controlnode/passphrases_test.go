@@ -1,6 +1,7 @@
 package controlnode
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -56,8 +57,43 @@ func secretsIn(value any) string {
 	return strings.ReplaceAll(strings.Join(slices.Compact(found), " "), "secret-of-", "")
 }
 
+// shareOf returns a node's as a peer may have it.
+func (all *screenings) shareOf(t *testing.T, plan *state.State, node string, peer pki.Identity) []follower.Item {
+	items, err := all.screen(t.Context(), plan.Changes(node, 0).Items, peer, plan.Topology().TagsOf(peer.Name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return items
+}
+
+func TestAnItemIsScreenedOnceAndNotForACallerThatHasGone(t *testing.T) {
+	var screened screenings
+	peer := pki.Identity{Role: pki.Encoder, Name: "b-encoder", Place: "b"}
+	show := func(ctx context.Context, key, text string) ([]follower.Item, error) {
+		return screened.screen(ctx, []follower.Item{{Key: key, Value: []byte(document.Of(text + "?passphrase=secret"))}}, peer, nil)
+	}
+	first, _ := show(t.Context(), "item", "first")
+	if again, _ := show(t.Context(), "item", "first"); &again[0].Value[0] != &first[0].Value[0] {
+		t.Error("it was worked out twice")
+	}
+	if next, _ := show(t.Context(), "item", "next"); !strings.Contains(string(next[0].Value), "next") {
+		t.Errorf("after a change it is %s", next[0].Value)
+	}
+	gone, giveUp := context.WithCancel(t.Context())
+	giveUp()
+	if _, err := show(gone, "other", "first"); err == nil || len(screened.byKey) != 1 {
+		t.Error("it works for a caller that has gone")
+	}
+	screened.byKey["item"].bytes += maxScreenedBytes
+	screened.bytes += maxScreenedBytes
+	if shown, _ := show(t.Context(), "other", "first"); screened.bytes > maxScreenedBytes || len(shown[0].Value) == 0 {
+		t.Errorf("it keeps %d bytes, and shows %s", screened.bytes, shown[0].Value)
+	}
+}
+
 func TestANodeGetsOnlyTheSecretsThatItNeeds(t *testing.T) {
 	plan, _ := planWithSecrets(t)
+	var screened screenings
 	for peer, want := range map[pki.Identity]string{
 		{Role: pki.Store, Name: "a-store", Place: "a"}:     "a b c drm",
 		{Role: pki.Encoder, Name: "b-encoder", Place: "b"}: "b",
@@ -66,8 +102,7 @@ func TestANodeGetsOnlyTheSecretsThatItNeeds(t *testing.T) {
 		{Role: pki.Packager, Name: "gone", Place: "north"}: "",
 		{Role: pki.Store, Name: "gone", Place: "a"}:        "",
 	} {
-		own := screenedSource{plan, peer}.Changes(peer.Name, 0)
-		lent := screen(plan.Changes("a-store", 0).Items, peer, plan.Topology().TagsOf(peer.Name))
+		own, lent := screened.shareOf(t, plan, peer.Name, peer), screened.shareOf(t, plan, "a-store", peer)
 		if secretsIn(own) != want || secretsIn(lent) != want {
 			t.Errorf("%v gets %q, and can borrow %q; want %q", peer, secretsIn(own), secretsIn(lent), want)
 		}
@@ -87,7 +122,7 @@ func TestARecoveryFromEncodersJoinsTheirSecretsAndNamesThoseThatNobodyHas(t *tes
 		shares := draft.Shares{Partial: map[string]follower.Copy{}}
 		for site := range strings.FieldsSeq(test.sites) {
 			peer := pki.Identity{Role: pki.Encoder, Name: site + "-encoder", Place: site}
-			shares.Partial[peer.Name] = follower.Copy{Position: chain.Position{Revision: 1}, Items: screenedSource{plan, peer}.Changes(peer.Name, 0).Items}
+			shares.Partial[peer.Name] = follower.Copy{Position: chain.Position{Revision: 1}, Items: new(screenings).shareOf(t, plan, peer.Name, peer)}
 		}
 		doubtful := shares.JoinSecrets(state.New(), test.file)
 		change, err := draft.Recover(state.New(), shares, 0, "admin", time.Now())

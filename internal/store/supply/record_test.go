@@ -16,7 +16,7 @@ func TestTheRecordHasTheSlotsThatWerePassedOverAndNoMoreThanItsSpan(t *testing.T
 	if got := track.Record(); got.Since != first || !slices.Equal(got.Flawed, span.Range[timeline.Slot](first+3, first+4)) {
 		t.Errorf("the record is %+v", got)
 	}
-	for n := timeline.Slot(first + 6); n < first+2000; n += 2 {
+	for n := first + 6; n < first+2000; n += 2 {
 		r.RunTo(n + 1)
 		track.NoteDelivered(n)
 	}
