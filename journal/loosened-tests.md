@@ -7,7 +7,7 @@
 | Test | What had been loosened | What the first form shows now |
 |---|---|---|
 | `test/sim/return_test.go` | 50 ms became 100 | [An open bug](bugs/return-costs-more-than-a-loss.md) |
-| `test/sim/check_recovery.go` | A file could stay for a neighbour's sake | The excuse is gone. [Rare seeds](bugs/rare-seeds-late.md) can fail by it. |
+| `test/sim/check_recovery.go` | A file could stay for a neighbour's sake | [A bug that is fixed](bugs/copies-wait-for-a-distant-mark.md), and [an open one](bugs/backlog-shares-a-live-file.md) |
 | `test/sim/mending_test.go` | 30 s became 45 and 60 | [An open bug](bugs/sick-store-is-left-late.md) |
 | `test/sim/cues_test.go` | One marked seed became any 2% | No seed is excused, and the 24 that run by default pass. Fresh seeds can meet [the race](bugs/late-cue-races-a-vote.md). |
 | `test/sim/early_gaps_test.go` | 3.5 s more | [An open bug](bugs/hung-encoder-stalls-a-window.md) |

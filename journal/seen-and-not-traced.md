@@ -4,6 +4,7 @@ A model that wrote none of the product read what these runs left, and ran none o
 
 The drill `region-down-small-disks` [has since been traced](bugs/judge-counts-no-archive.md), and so has [a lasting pause on full disks](bugs/absent-site-holds-the-reserve.md).
 So have [an output's manifests that differed in an upgrade](bugs/window-follows-deletions-heard.md).
+So have [a repair that found no room](bugs/uploads-take-the-repairs-room.md) and [a file that was freed late](bugs/copies-wait-for-a-distant-mark.md).
 So has [a slot at one site in a test of full disks](bugs/undecided-slot-taken-for-a-lost-copy.md).
 
 ## Seen once, on saturated processors
@@ -38,12 +39,6 @@ Neither was changed. A third [has been traced](bugs/live-viewer-cut-off-for-rewi
 | `TestPartsReachTheScreenSoonThroughFaults` | Before any fault, hls.js gave up a load, and then stalled for 3.9 s at a segment's end. The other players were on time. | That it is [the stall after a change of rendition](hlsjs-stall-after-a-switch.md), which it matches in place and length. |
 | `TestALossAtOneSiteOrTwoIsNeverSeen` | The last slot was still open, and there was no gap. One site had it, and its copy was on its way. | Why the second site's ffmpeg had not delivered it. |
 
-## A file that is freed late after a long backlog
-
-Seed 10 of `TestARecoveryKeepsWhatAnAbsentWitnessKnows` passes, but failed with "has not freed" in five runs of five that began 7 to 35 ms later. One such run was traced.
-Its busy stores needed 72 s of the judge's 84 for their backlog. The archive then went on by 24 slots between two reports, and a low watermark can stand only on a bookmark that was reported.
-So it would have waited about 20 s for the next to expire, and kept a file that old and newer copies shared. Nothing was lost. Neither the store nor the judge was changed, and it was not tried on real processes.
-
 ## Seen once, while version 5 was tried
 
 | What was seen | What is known |
@@ -74,4 +69,3 @@ Three ran at once on four cores, and their recorder stood still for seconds at a
 | What was seen | What is known |
 |---|---|
 | With parts, a stalling host and a slow disk, 24 channels fell 24 to 96 s behind in five drills of five, with no gap. Connections through the relays rose about tenfold. | The cores were saturated where that was measured. One of the five ran a build from before stripes and the straight path. Without parts, the same faults and a site's loss gave no bad slot. In one run, fetches between healthy stores timed out first, and each new connection costs a handshake. |
-| `TestFullDiskRefusesInOrderAndRecovers` once had no room for a repair. | The cores were saturated. |

@@ -102,6 +102,17 @@ func (h *host) givenUp() map[string]int64 {
 	return counts
 }
 
+func TestExpiredCopiesGoThoughTheArchivesFirstMarkHasNotExpired(t *testing.T) {
+	r := filled(t, 3)
+	r.cluster.Retention, r.cluster.ArchiveSpan = 32*time.Second, 5
+	r.archive("north", 145, 1)
+	r.archive("south", 145, 2)
+	r.run(3 * time.Second)
+	r.expectLowWatermark(100)
+	r.expectCopies(100, 130, 0)
+	r.expectCopies(137, filledTo, 3)
+}
+
 func TestStoresThatAreAllFullLeaveTwoCopiesOfWhatNoArchiveHolds(t *testing.T) {
 	r := filled(t, 3)
 	for _, h := range r.hosts {

@@ -113,7 +113,7 @@ func (w *world) unrecovered(ch *channel, below timeline.Slot) string {
 			}
 			// Retention goes by the store's clock. Once a channel has ended, no later file may close the one that it shares.
 			if c.ch == ch && !c.ruined && !s.misled && c.At.File != s.media.file && w.channels[0].end() == config.Forever && c.slot < min(w.archivedBelow(ch), below)-ch.Segment.Into(w.cluster.Retention+30*time.Second) {
-				return fmt.Sprintf("%s has not freed %s %d/%d", s.name, ch.Name, c.track, c.slot)
+				return fmt.Sprintf("%s has not freed %s %d/%d (it only shares a newer copy's file: %t)", s.name, ch.Name, c.track, c.slot, s.awaitsNeighbour(c))
 			}
 		}
 	}
@@ -164,4 +164,11 @@ func (w *world) expiredOfEnded(ch *channel, margin time.Duration) timeline.Slot 
 		return ch.First
 	}
 	return min(w.archivedBelow(ch), w.liveSlot(ch)-ch.Segment.Into(w.cluster.Retention+margin))
+}
+
+// awaitsNeighbour reports whether the store has let a copy go, but its file also has one that no store may free yet.
+func (s *storeNode) awaitsNeighbour(c *heldCopy) bool {
+	return !c.known() && slices.ContainsFunc(s.media.copies, func(other *heldCopy) bool {
+		return other.At.File == c.At.File && other.slot >= s.freeable(other.ch) && other.known()
+	})
 }

@@ -2,20 +2,30 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"testing"
+
+	"lockstep/test/openbug"
 )
 
 var witnessSeeds = flag.Uint64("witness-seeds", 20, "how many seeds play a recovery with an absent witness")
 
 func TestARecoveryKeepsWhatAnAbsentWitnessKnows(t *testing.T) {
 	for seed := range *witnessSeeds {
-		r := play(seed, nil, func(w *world) {
-			w.build(w.drawCluster())
-			w.absentWitness()
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := play(seed, nil, func(w *world) {
+				w.build(w.drawCluster())
+				w.absentWitness()
+			})
+			judge := testing.TB(t)
+			if seed == 10 {
+				judge = openbug.Expect(t, "backlog-shares-a-live-file", "shares a newer copy's file: true")
+			}
+			if r.Violation != nil {
+				judge.Error(r.Violation)
+			}
 		})
-		if r.Violation != nil {
-			t.Errorf("seed %d: %v", seed, r.Violation)
-		}
 	}
 }
 

@@ -40,7 +40,21 @@ func (ch *Channel) Tend(end timeline.Slot) (save bool) {
 	if passed && ch.Active() { // only a peer can say whether such a copy is of a gap
 		mark, passed = ch.Archives.LastMark(ch.FirstUndecidedCopy(ch.LowWatermark.Below, mark.Below))
 	}
-	return passed && ch.RaiseLowWatermark(mark)
+	save = passed && ch.RaiseLowWatermark(mark)
+	ch.freeBetweenMarks()
+	return save
+}
+
+// freeBetweenMarks frees whole spans that the low watermark has yet to pass for want of a mark. An archive that works
+// off a backlog reports marks that are far apart, and the copies before each would otherwise stay until all had expired.
+func (ch *Channel) freeBetweenMarks() {
+	if !ch.Active() {
+		return
+	}
+	spanStart := func(n timeline.Slot) timeline.Slot { return ch.SpanOf(n) * ch.Cfg.Slots(ch.Cluster.ArchiveSpan) }
+	if to := spanStart(min(ch.Archives.RecordedBelow(), ch.ExpiredBelow())); to > ch.EmptyBelow() {
+		ch.FreeExpired(ch.EmptyBelow(), spanStart(min(to, ch.keptFrom())))
+	}
 }
 
 // TellLowWatermark also tells p what is kept below it.
