@@ -6,6 +6,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 
 | Entry | What is seen |
 |---|---|
+| [backlog-shares-a-live-file](backlog-shares-a-live-file.md) | A backlog's copies stay on disk for as long as the live ones that were written beside them |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cut-off-store-keeps-an-old-init](cut-off-store-keeps-an-old-init.md) | A run that turns to a store which missed its new init segment is read under the old one |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
@@ -158,6 +159,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [can-stop-misses-an-encoders-restart](can-stop-misses-an-encoders-restart.md) | `status --can-stop` passed just after another site's encoder had restarted |
 | [can-stop-misses-an-outside-encoder](can-stop-misses-an-outside-encoder.md) | `status --can-stop` did not see that an outside encoder had just stopped |
 | [can-stop-passes-during-a-hold](can-stop-passes-during-a-hold.md) | `--can-stop` allowed a stop while a recovered store still abstained, and every channel went off air |
+| [can-stop-trusts-a-lossy-input](can-stop-trusts-a-lossy-input.md) | Beside a tiebreaker, `--can-stop` approved a stop that made gaps or aired black |
 | [can-stop-waits-on-an-old-plan](can-stop-waits-on-an-old-plan.md) | `status --can-stop --wait` went by the plan that it had started with |
 | [cancel-forgotten](cancel-forgotten.md) | A long ad break was listed after its cancel, by stores that had forgotten or missed that |
 | [cancel-in-trailing-pictures](cancel-in-trailing-pictures.md) | An ad break was listed if its cancel came only with pictures that trailed the sound |
@@ -211,6 +213,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [copied-reconnects-add-up](copied-reconnects-add-up.md) | A copied track skipped a segment after a few reconnects |
 | [copied-track-loses-its-last-segment](copied-track-loses-its-last-segment.md) | A copied track lost the segment in which its sender left |
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' low watermarks were not read, and could be freed unarchived |
+| [copies-wait-for-a-distant-mark](copies-wait-for-a-distant-mark.md) | After a long backlog, a store kept expired copies until a much later slot had expired too |
 | [cpix-rules-and-times-misread](cpix-rules-and-times-misread.md) | A CPIX file's rules and times were misread |
 | [cpix-signatures-unchecked](cpix-signatures-unchecked.md) | A CPIX file's signatures were not checked |
 | [crashed-encoders-backlog-is-given-up](crashed-encoders-backlog-is-given-up.md) | An encoder that crashed while it sent its backlog lost the rest of it |
@@ -434,6 +437,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [keeper-test-writes-after-stop](keeper-test-writes-after-stop.md) | A test of cluster files failed now and then as its folder was removed |
 | [kept-filler-drops-programme](kept-filler-drops-programme.md) | Filler that was kept across a restart dropped the programme after it |
 | [kept-frames-lose-their-sound](kept-frames-lose-their-sound.md) | After a head end's restart, the frames that waited for an anchor lost their sound |
+| [kept-input-erased-past-its-limit](kept-input-erased-past-its-limit.md) | Kept input was erased far beyond its limit |
 | [keyless-track-airs-during-an-upgrade](keyless-track-airs-during-an-upgrade.md) | Until an upgrade was complete, a track with no key of its class went out under another's |
 | [keys-outlast-the-retention](keys-outlast-the-retention.md) | Archives kept a record for each key period for ever |
 | [killed-script-leaves-a-child](killed-script-leaves-a-child.md) | The ingest script could leave a child behind, which kept the feed's port |
@@ -567,6 +571,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [new-store-starts-a-period](new-store-starts-a-period.md) | A channel's change of store started a needless Period |
 | [new-track-cannot-trail](new-track-cannot-trail.md) | A track that a change of ladder started lost its first slot if it trailed |
 | [next-break-lost](next-break-lost.md) | One frame of overlap between two breaks lost the second |
+| [next-weeks-booking-blanks-a-copied-match](next-weeks-booking-blanks-a-copied-match.md) | Next week's booking with the same key made tonight's copied match all gaps |
 | [nginx-queues-refusals](nginx-queues-refusals.md) | The nginx file queued viewers for a refusal, and turned 503 into 502 |
 | [nginx-serves-a-removed-output](nginx-serves-a-removed-output.md) | nginx served the cached media of an output that was removed |
 | [node-gives-way-too-readily](node-gives-way-too-readily.md) | A node gave way to a recovered cluster file too readily |
@@ -597,6 +602,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [one-refusal-moves-all-channels](one-refusal-moves-all-channels.md) | One channel's 503s made the shipped nginx leave a healthy packager for every channel |
 | [one-site-keeps-another-time-base](one-site-keeps-another-time-base.md) | One site with another programme stayed on air against two that had their own encodings of the right one |
 | [one-sites-black-airs](one-sites-black-airs.md) | One site's black, silent feed went on air beside two good ones |
+| [one-sites-stall-ends-a-healthy-push](one-sites-stall-ends-a-healthy-push.md) | One site's stall could end a healthy push, or stop fetching it for good |
 | [one-slow-write-bars-a-spare](one-slow-write-bars-a-spare.md) | One slow write kept an idle store from ever taking channels |
 | [one-stores-floor-taken-for-all](one-stores-floor-taken-for-all.md) | Copies that two stores kept could not be read, and were freed unarchived |
 | [only-copy-fetched-late](only-copy-fetched-late.md) | Live was late if a slot's only copy was at a slow site that was cut off from one other |
@@ -630,6 +636,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [pcm-sound-never-airs](pcm-sound-never-airs.md) | A feed whose first sound was PCM had none, and its pictures were late |
 | [peers-floor-frees-copies](peers-floor-frees-copies.md) | A store deleted its copies on a peer's floor, which might rest on one archive |
 | [periods-with-no-cause](periods-with-no-cause.md) | Two DASH Periods began with no cause that a checker could see |
+| [pictures-break-recover](pictures-break-recover.md) | `recover` failed after a few hundred calls on channels with slate pictures |
 | [pictures-only-site-owes-too-little](pictures-only-site-owes-too-little.md) | A short restart lost a trailing break if the site with the pictures had no sound |
 | [place-moves-merged-channels](place-moves-merged-channels.md) | `place` moved every channel that merged an anchored one |
 | [plan-ignores-the-decided-end](plan-ignores-the-decided-end.md) | What a channel aired after its planned end could not be taken down |
@@ -679,6 +686,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [recover-asks-stores-before-the-new-plan](recover-asks-stores-before-the-new-plan.md) | After rebuilding the log, `recover` said that no store needed it, though all three did |
 | [recover-blind-after-old-snapshots](recover-blind-after-old-snapshots.md) | `recover` rebuilt no log, and exited 0, after stores were restored from before the upgrade |
 | [recover-decides-slot-again](recover-decides-slot-again.md) | `recover` decided a listed slot again if every node that knew it was out of reach |
+| [recover-fails-on-a-webhook](recover-fails-on-a-webhook.md) | `recover` failed if only the encoders knew of a webhook |
 | [recover-forgets-archives](recover-forgets-archives.md) | After `recover`, ended matches answered 503, and a new encoder replaced `init.mp4` |
 | [recover-goes-by-first-file](recover-goes-by-first-file.md) | After two lost disks, `recover` put the cluster back on the file that it was installed with |
 | [recover-loses-keys-and-ladders](recover-loses-keys-and-ladders.md) | `recover` lost the idempotency keys and unused ladders that were newer than its image |
@@ -799,6 +807,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [second-loss-passes-for-expiry](second-loss-passes-for-expiry.md) | A held span that had once expired could be lost with no alarm |
 | [second-try-passes-no-segment](second-try-passes-no-segment.md) | A copy that was passed on after a 404 was confirmed, and lost |
 | [segments-after-part-takeover](segments-after-part-takeover.md) | After another site filled in one part, later segments and clips did not decode |
+| [sender-exhausts-a-gateways-memory](sender-exhausts-a-gateways-memory.md) | One sender could exhaust an encoder's memory |
 | [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A push stayed at a site that was cut off from the others |
 | [shared-units-make-a-false-hole](shared-units-make-a-false-hole.md) | A shorter reorder delay was taken for a loss if pictures shared PES packets |
 | [short-copy-gives-slot-up](short-copy-gives-slot-up.md) | A slot became a gap at once after short copies, though a complete one followed inside the deadline |
