@@ -129,8 +129,7 @@ func (u *EventUpload) initSegment(segment []byte) error {
 		return refuse(ErrBroken, "%w", err)
 	}
 	u.init = &in
-	u.tracks.put(u.name, u.init)
-	return nil
+	return u.tracks.put(u.host, u.channel, u.name, segment)
 }
 
 func (u *EventUpload) segment(bool) {}
@@ -141,7 +140,10 @@ func (u *EventUpload) event(emsg []byte) {
 }
 
 func (u *EventUpload) fragment(moof []byte) (f cmaf.Fragment, err error) {
-	if u.init = cmp.Or(u.init, u.tracks.initFor(u.name)); u.init == nil {
+	if u.init == nil {
+		u.init = u.tracks.initFor(u.host, u.channel, u.name)
+	}
+	if u.init == nil {
 		return f, refuse(ErrInit, "this store has none for the event track; send it, and then this segment again")
 	}
 	u.samples, u.fragments = nil, u.fragments+1

@@ -76,17 +76,18 @@ func TestAnEventTrackBringsCues(t *testing.T) {
 	}
 }
 
-func TestAnotherEventTrackCostsNoCue(t *testing.T) {
+func TestNeitherAnotherEventTrackNorARestartCostsACue(t *testing.T) {
 	inMilliseconds := bytes.Replace(cmaf.TextInit(cmaf.WebVTT, 1000), []byte("text"), []byte("meta"), 1)
 	for _, paths := range [][3]string{ // the cues' init segment, the other's, and the cue
 		{"Streams(scte.cmfm)", "Streams(id3.cmfm)", "Streams(scte.cmfm)"},
 		{"init-scte.cmfm", "init-id3.cmfm", "scte-16.cmfm"},
 		{"1/init.cmfm", "2/init.cmfm", "1/2.cmfm"},
 	} {
-		r, tracks := newRig(t, true), new(EventTracks)
+		r := newRig(t, true)
 		r.ch.Offset = timeline.NewRatio(100, 1)
 		cue := eventFragment(32, box("emeb"), box("emib", words(0, 0, -1, -24000, 6*48000, 7), scheme, splice))
 		for i, body := range [][]byte{eventInit, inMilliseconds, cue} {
+			tracks := new(EventTracks) // the store has restarted
 			if err := r.putEventsAt(tracks, paths[i], body); err != nil {
 				t.Fatalf("%s: %v", paths[i], err)
 			}

@@ -29,6 +29,9 @@ func (e *encoding) checkFormat(s Store, ref store.Ref) (contested bool, err erro
 		}
 		return false, nil
 	}
+	if hasChangedSince(s, ref) { // what is on air now says nothing of a backlog's time
+		return false, e.checkPublished(s, ref)
+	}
 	rivals := s.RivalInits(ref.Channel, ref.Track)
 	// A declaration that has changed outranks those that are still in the format before.
 	if missesDeclared(rivals.OnAir, declared) {
@@ -36,6 +39,25 @@ func (e *encoding) checkFormat(s Store, ref store.Ref) (contested bool, err erro
 	}
 	rivals.Sites = slices.DeleteFunc(slices.Clone(rivals.Sites), func(init []byte) bool { return missesDeclared(init, declared) })
 	return e.checkRivals(rivals)
+}
+
+// hasChangedSince reports whether a declared change of the track's format has begun after a slot.
+func hasChangedSince(s Store, ref store.Ref) bool {
+	return slices.ContainsFunc(ref.Channel.FormatChanges, func(change config.FormatChange) bool {
+		if change.Track != ref.Track || change.From <= ref.Slot {
+			return false
+		}
+		_, endsIn := s.Booking(store.Ref{Channel: ref.Channel, Track: ref.Track, Slot: change.From})
+		return endsIn <= 0
+	})
+}
+
+// checkPublished refuses an encoding that players could not cross to from the one that its slot is published in, if that is known.
+func (e *encoding) checkPublished(s Store, ref store.Ref) error {
+	if barrier := e.barrier(s.PublishedInit(ref)); barrier != "" {
+		return refuse(ErrInit, "this one's %s, as the track was published before its change of format", barrier)
+	}
+	return nil
 }
 
 const asPublished = "as the track is published; a channel with parts, a slate or a blackout changes its format only by a change that declares the new one"

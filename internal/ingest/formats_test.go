@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
@@ -59,6 +60,20 @@ func TestALoneEncoderFollowsADeclaredChangeAgainstWhatIsOnAir(t *testing.T) {
 	r.put(audio, r.soundPart(17))
 	if last := r.saved[len(r.saved)-1]; len(r.saved) != 2 || last.Slot != 17 {
 		t.Errorf("%d copies are saved, and the last is of slot %d", len(r.saved), last.Slot)
+	}
+}
+
+func TestABacklogFromBeforeAChangeKeepsTheFormatOfItsTime(t *testing.T) {
+	r := newRig(t, true)
+	r.ch.FormatChanges = []config.FormatChange{{From: 17, Track: audio, Format: config.Format{Layout: config.Mono}}}
+	r.rivals = store.RivalInits{OnAir: monoInit, Sites: [][]byte{monoInit, monoInit}}
+	r.pass(10 * time.Second)
+	r.put(audio, join(stereo, r.soundPart(15)))
+	r.expectRefusal(audio, r.soundPart(18), "expected 1 (mono)")
+	r.published = stereo
+	r.expectRefusal(audio, join(monoInit, r.soundPart(16)), "as the track was published before")
+	if len(r.saved) != 1 {
+		t.Errorf("%d copies are saved", len(r.saved))
 	}
 }
 

@@ -21,11 +21,12 @@ import (
 
 // The fields for a sender and for sequence numbers are left empty, and are passed over.
 
-// Partial uploads of subtitles (text_partial_upload.go) and of a whole track (filler_partial_upload.go) have other layouts, and versions of their own.
+// Partial uploads of subtitles (text_partial_upload.go), of a whole track (filler_partial_upload.go) and of event tracks (event_tracks.go) have other layouts, and versions of their own.
 const (
 	anonymousPartialUpload, unnumberedPartialUpload, runlessPartialUpload, partialUploadVersion = 1, 2, 6, 7
 	textPartialUpload, typingPartialUpload                                                      = 4, 5
 	earlyTextPartialUpload                                                                      = 9
+	eventsPartialUpload                                                                         = 10
 )
 
 type partialUpload struct {

@@ -255,6 +255,9 @@ func (f *ProgressSource) state(s Store, ch *config.Channel, now timeline.Instant
 		default:
 			recent.From = recent.To
 		}
+		if d.resuming && ch.WaitsForEncoder() && !st.Stalled { // each slot has the wait from its own end
+			recent.From = max(recent.From, ch.Segment.Into(f.clock.Now(now)-ch.WaitForEncoder-patience(ch)))
+		}
 		if ch.Trails > 0 && ch.Tracks[i].Kind != config.Text {
 			notOverdue := ch.Segment.Into(f.clock.Now(now) - ch.Trails - patience(ch))
 			recent.From = min(recent.From, max(d.head, notOverdue))

@@ -82,11 +82,12 @@ func (f *ProgressSource) isSilent(ch *config.Channel, now time.Duration) bool {
 }
 
 // resume follows the first frame after a stall. Each track that was on time before it may have kept any slot since.
+// Tracks come back on connections of their own, so on a channel that waits, each has the whole wait to do so.
 func (f *ProgressSource) resume(ch *config.Channel, now time.Duration) {
 	f.resumedAt = now
 	for i := range f.tracks {
 		if d := &f.tracks[i]; max(d.dueBy, d.retriesBy, d.backlogBy) > f.heardAt {
-			d.dueBy, d.resendsBy, d.resuming = max(d.dueBy, now+patience(ch)), now+patience(ch), true
+			d.dueBy, d.resendsBy, d.resuming = max(d.dueBy, now+max(patience(ch), ch.WaitForEncoder)), now+patience(ch), true
 		}
 	}
 }

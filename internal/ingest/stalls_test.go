@@ -59,6 +59,40 @@ func TestEveryTrackHasTimeToResumeAfterAStall(t *testing.T) {
 	}
 }
 
+func TestATrackThatComesBackLaterThanAnotherHasTheWholeWait(t *testing.T) {
+	r := newRig(t, true)
+	r.ch.WaitForEncoder = time.Minute
+	r.onTime()
+	r.pass(24 * time.Second)
+	next := timeline.Slot(20)
+	sendSound := func(until timeline.Slot) {
+		for ; next < until; next++ {
+			if r.putSlot(audio, next); next >= 31 {
+				r.pass(2 * time.Second)
+			}
+		}
+	}
+	if sendSound(40); !r.owes(video, 20) {
+		t.Errorf("40 s after its slot, %v is pending", r.stated.Pending)
+	}
+	if sendSound(56); r.owes(video, 20) || !r.owes(video, 30) {
+		t.Errorf("72 s after it, %v is pending", r.stated.Pending)
+	}
+	if sendSound(64); r.owes(video, 60) {
+		t.Errorf("a track that never returns owes %v", r.stated.Pending)
+	}
+}
+
+func TestACopyThatBreaksOffIsNotShortWhileItsEncoderIsAwaited(t *testing.T) {
+	r := newRig(t, true)
+	r.ch.WaitForEncoder = time.Minute
+	g := r.ch.Tracks[video].Grid
+	r.put(video, frames(g.FirstFrame(16), g.FirstFrame(16)+20))
+	r.pass(20 * time.Second)
+	r.putSlot(video, 16)
+	r.expect("complete 16")
+}
+
 func TestAnAwaitedEncoderMayRestAfterAShortCopyInItsBacklog(t *testing.T) {
 	r := newRig(t, true)
 	r.ch.WaitForEncoder = 3 * time.Minute

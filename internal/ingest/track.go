@@ -322,7 +322,11 @@ func (t *Track) Tick(host Host, ch *config.Channel) {
 	}
 	// A request that is still open may only have stalled, and its own Patience ends it.
 	isLeft := func(a *assembly) bool { return a.requests == 0 && a.touchedAt < stale }
-	if i := slices.IndexFunc(t.unfinished, isLeft); i >= 0 {
+	switch i := slices.IndexFunc(t.unfinished, isLeft); {
+	case i < 0:
+	case ch.WaitsForEncoder(): // it has only stopped, and the wait says when its slot is lost
+		t.abandon(t.unfinished[i])
+	default:
 		t.giveUp(t.unfinished[i])
 	}
 }

@@ -1,6 +1,6 @@
 # Frames that had got 200 were deleted when their slot became a gap, so no backlog could fill it
 
-**Found by** a model tester, with outside encoders whose requests do not end where slots do.
+**Found by** two model testers, with outside encoders whose requests do not end where slots do.
 
 **How it showed.** After an outage, every gap was filled in clips but the one in which the outage began. All 492 requests had got 200.
 

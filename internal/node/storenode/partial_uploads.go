@@ -69,7 +69,7 @@ func textID(ch *config.Channel, track int) int {
 func (key partialUploadKey) refIn(lineup *lineup) (ref store.Ref, known bool) {
 	ch, known := lineup.byID[key.channel]
 	ref = store.Ref{Channel: ch.Channel, Track: key.track, Slot: key.slot}
-	if !known || key.track < config.MaxTracks {
+	if !known || key.track <= ingest.EventTracksIndex {
 		return ref, known
 	}
 	for ref.Track = range ch.Tracks {
