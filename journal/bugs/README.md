@@ -119,6 +119,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [away-site-books-its-dead-store](away-site-books-its-dead-store.md) | A channel that was booked while a site was away was given a store that had died before |
 | [backlog-goes-only-to-the-dead-store](backlog-goes-only-to-the-dead-store.md) | After a store's mend, Lockstep's encoder sent its backlog only to the dead store |
 | [backlog-goes-to-a-store-that-never-voted](backlog-goes-to-a-store-that-never-voted.md) | A store died just before a move to it, and a channel with one fed site stayed off air after the mend |
+| [backlog-held-to-a-later-format](backlog-held-to-a-later-format.md) | A backlog from before a declared change of format got 412 for ever |
 | [backlog-sets-time-back-past-a-mend](backlog-sets-time-back-past-a-mend.md) | After a mend, the only fed site's backlog stalled live for as long as the backlog was |
 | [backlogs-cue-ends-a-break-twice](backlogs-cue-ends-a-break-twice.md) | A cue that first came with a backlog ended a break twice, or left it without a tag |
 | [backup-beats-a-blank-primary](backup-beats-a-blank-primary.md) | After a move, a slot can air from the backup though one site has a blank primary |
@@ -610,6 +611,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [ordinary-encoders-refused](ordinary-encoders-refused.md) | Ordinary encoders' output was refused or called short |
 | [other-codecs-pass-for-aac](other-codecs-pass-for-aac.md) | MP2, MP3, Vorbis and DTS were taken for AAC |
 | [other-programme-stalls-live](other-programme-stalls-live.md) | A stalled encoder held live up if another site had just had another programme |
+| [outage-cuts-the-wait-short](outage-cuts-the-wait-short.md) | With `wait_for_encoder`, an outage still made gaps long before the wait was over |
 | [outage-of-stores-becomes-gaps](outage-of-stores-becomes-gaps.md) | Slots that encoders still had became gaps while stores were down, starved or restarting |
 | [output-comes-back-as-another](output-comes-back-as-another.md) | An output that was removed and added with a longer delay sent viewers back |
 | [outside-channel-waits-for-own-encoder](outside-channel-waits-for-own-encoder.md) | An outside encoder's channel with no input stalled when the site's own, unrelated encoder hung |
