@@ -14,7 +14,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
 | [joined-slots-tag-changes](joined-slots-tag-changes.md) | With parts, the `CUE` tag before a slot that joins the next can change |
-| [late-booking-archived-empty](late-booking-archived-empty.md) | A booking that is committed after its end is archived with no slots, and reported as lost |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
@@ -22,6 +21,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | Pushes that wait for an anchor can lose pictures if they are many, or are moved far |
 | [push-without-a-leader-stays-in-files](push-without-a-leader-stays-in-files.md) | A push that no leader hears of before its wait is over stays in files |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
+| [restarted-encoder-remakes-a-slot](restarted-encoder-remakes-a-slot.md) | An encoder that restarts as the timestamps go back a little can make a slot from other pictures |
 | [return-costs-more-than-a-loss](return-costs-more-than-a-loss.md) | On busy stores, a site's return delays live more than its loss did |
 | [routes-return-to-short-stalls](routes-return-to-short-stalls.md) | Routes return to a store whose stalls are short |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
@@ -64,7 +64,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [older-cue-names-no-input](older-cue-names-no-input.md) | A cue that passed through a node of `1de96a6f` airs whichever input is on air |
 | [opening-slot-lacks-sound](opening-slot-lacks-sound.md) | A slot has no sound if the feed's sound begins just as it does |
 | [paced-old-segments-set-the-time-back](paced-old-segments-set-the-time-back.md) | Old segments that come at the pace of real time set a silent channel's time back |
-| [restarted-encoder-remakes-a-slot](restarted-encoder-remakes-a-slot.md) | An encoder that restarts as the timestamps go back a little can make a slot from other pictures |
 | [same-label-is-taken-for-a-move](same-label-is-taken-for-a-move.md) | A stream that is added with a track's label takes its place when that leaves |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
@@ -215,6 +214,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [copied-track-loses-its-last-segment](copied-track-loses-its-last-segment.md) | A copied track lost the segment in which its sender left |
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' low watermarks were not read, and could be freed unarchived |
 | [copies-wait-for-a-distant-mark](copies-wait-for-a-distant-mark.md) | After a long backlog, a store kept expired copies until a much later slot had expired too |
+| [corrected-time-leaves-expiry-ahead](corrected-time-leaves-expiry-ahead.md) | After a time that was ahead had been corrected, every new recording was deleted at once |
 | [cpix-rules-and-times-misread](cpix-rules-and-times-misread.md) | A CPIX file's rules and times were misread |
 | [cpix-signatures-unchecked](cpix-signatures-unchecked.md) | A CPIX file's signatures were not checked |
 | [crashed-encoders-backlog-is-given-up](crashed-encoders-backlog-is-given-up.md) | An encoder that crashed while it sent its backlog lost the rest of it |
@@ -298,6 +298,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [ended-channels-fill-disk](ended-channels-fill-disk.md) | Each channel that ended kept room on every store for ever, until live channels became gaps |
 | [ended-playlist-lists-expired](ended-playlist-lists-expired.md) | An ended channel's live manifests listed expired segments for ever |
 | [ended-track-answers-404](ended-track-answers-404.md) | An ended track's live playlist turned 404, and Shaka stalled |
+| [events-wait-for-stores-that-never-ran](events-wait-for-stores-that-never-ran.md) | After `grow`, events did not start, and others lost their first seconds |
 | [exhausted-disks-give-up-a-loan](exhausted-disks-give-up-a-loan.md) | When all three disks were wholly full, a slot that one store lent could become a gap |
 | [expired-channel-fails-new-archive](expired-channel-fails-new-archive.md) | A new archive failed for ever on a channel that had expired everywhere |
 | [expired-match-plays-again](expired-match-plays-again.md) | An expired match played again after another channel's rules changed |
@@ -347,6 +348,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [feed-unstated-look-makes-gaps](feed-unstated-look-makes-gaps.md) | A feed that stated its shape or colour in only some keyframes was all gaps |
 | [feed-with-open-groups-never-joined](feed-with-open-groups-never-joined.md) | A site could never join an H.264 feed with open groups of pictures, so one loss at each site took the channel off air |
 | [file-drops-unarchived-slots](file-drops-unarchived-slots.md) | A channel, store or move could be removed while no archive had its slots |
+| [files-and-stream-keys](files-and-stream-keys.md) | A file with pushes could not be edited, and `--force` brought back a rotated stream key |
 | [fill-lets-another-programme-air](fill-lets-another-programme-air.md) | Another programme aired while the right one lagged, if a third site had filled the slot from the backup |
 | [filled-slot-beats-the-active-input](filled-slot-beats-the-active-input.md) | In the slot in which two sites lost the primary, the backup could air though the third had the primary |
 | [filled-slot-mixes-inputs](filled-slot-mixes-inputs.md) | The inactive input could fill one track of a slot while the active input's other track was published |
@@ -449,6 +451,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [last-filled-slot-lacks-sound](last-filled-slot-lacks-sound.md) | The last slot that the backup filled could have no sound |
 | [last-site-to-catch-up-given-up](last-site-to-catch-up-given-up.md) | When every encoder had lagged, the last to catch up lost the slots that it alone had |
 | [late-backup-is-not-verified](late-backup-is-not-verified.md) | A backup that was copied in after the packager had started was served, but never verified or copied |
+| [late-booking-archived-empty](late-booking-archived-empty.md) | A booking that is committed after its end is archived with no slots, and reported as lost |
 | [late-cancel-is-no-incident](late-cancel-is-no-incident.md) | `status --incidents` does not list a cancel that came too late |
 | [late-cancel-not-reported](late-cancel-not-reported.md) | Nothing said that a cancelled break had aired |
 | [late-cancellation-drops-a-match](late-cancellation-drops-a-match.md) | A cancellation that stores heard of after a match's start dropped what had aired |
@@ -615,6 +618,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [outage-of-stores-becomes-gaps](outage-of-stores-becomes-gaps.md) | Slots that encoders still had became gaps while stores were down, starved or restarting |
 | [output-comes-back-as-another](output-comes-back-as-another.md) | An output that was removed and added with a longer delay sent viewers back |
 | [outside-channel-waits-for-own-encoder](outside-channel-waits-for-own-encoder.md) | An outside encoder's channel with no input stalled when the site's own, unrelated encoder hung |
+| [outside-clients-stay-on-dead-connections](outside-clients-stay-on-dead-connections.md) | Key requests and webhooks stayed on a dead connection for a quarter of an hour |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
 | [overload-cuts-the-check-short](overload-cuts-the-check-short.md) | Overloaded stores aired damage if the other sites were over 250 ms behind |
 | [overload-outlasts-keep](overload-outlasts-keep.md) | An overload that outlasted the encoders' `keep` lost the stalled channels' segments |
@@ -653,6 +657,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [proxy-refuses-unarchived-match](proxy-refuses-unarchived-match.md) | A proxy refused an ended match that the archives had not finished |
 | [push-cut-by-a-restart-loses-its-end](push-cut-by-a-restart-loses-its-end.md) | A push that ended while all encoders restarted lost its last segment |
 | [push-in-an-election-loses-its-start](push-in-an-election-loses-its-start.md) | An event lost the start of a push that came while the control log had no leader |
+| [pushed-bookings-stop-the-api](pushed-bookings-stop-the-api.md) | A season of pushed bookings took the API away |
 | [put-back-after-disks-replaced](put-back-after-disks-replaced.md) | A removed channel that was put back after all three of its stores' disks were replaced answered 503 until `recover` was run |
 | [put-back-skips-notice](put-back-skips-notice.md) | A channel that was put back without its hold or retention was deleted at once, in every region |
 | [put-back-with-another-slate](put-back-with-another-slate.md) | A removed channel could be put back with another `slate`, which changed its recording's entries |
@@ -784,6 +789,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [room-in-wrong-block-size](room-in-wrong-block-size.md) | Free room was counted in the wrong block size, and dials piled up on a paused store |
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [route-waits-for-an-abstainer](route-waits-for-an-abstainer.md) | A route waited for a receiver that had said that it abstains |
+| [rtmp-airs-garbled-pictures](rtmp-airs-garbled-pictures.md) | RTMP aired garbled pictures or silence, and health was `ok` |
 | [rtp-port-shared](rtp-port-shared.md) | Error correction, reports, late repeats or a stray packet on an RTP port made gaps |
 | [rtp-second-path-from-ffmpeg](rtp-second-path-from-ffmpeg.md) | A second RTP path made gaps of every segment if the sender was ffmpeg |
 | [run-unknown-at-another-store](run-unknown-at-another-store.md) | A run that turned to another store could be read under its old init segment, or have filler published |
@@ -864,6 +870,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [srt-listener-fails-in-silence](srt-listener-fails-in-silence.md) | An SRT listener refused some senders in silence, and never listened on a host name |
 | [srt-listener-keeps-callers-wait](srt-listener-keeps-callers-wait.md) | SRT delayed a feed by its caller's wait, and by its clock's drift |
 | [srt-listener-waits-for-dead-sender](srt-listener-waits-for-dead-sender.md) | An SRT listener did not take a restarted sender for 5 s |
+| [srt-push-loses-its-end](srt-push-loses-its-end.md) | An SRT sender that asked for more latency lost its end |
 | [srt-rival-never-turned-away](srt-rival-never-turned-away.md) | A second SRT sender was never turned away if the first kept stalling |
 | [srt-senders-refused](srt-senders-refused.md) | An SRT sender with `tlpktdrop` or `nakreport` off, or with SRT before 1.4.1, was refused |
 | [srt-stalled-sender-ousts-replacement](srt-stalled-sender-ousts-replacement.md) | A stalled SRT sender that woke briefly had its replacement disconnected |
@@ -907,6 +914,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [subtitles-of-absent-site-lost](subtitles-of-absent-site-lost.md) | Old subtitles that only an absent site had were lost |
 | [subtitles-of-one-slow-site-lost](subtitles-of-one-slow-site-lost.md) | Subtitles that only a slow site had were lost |
 | [successor-cannot-offer-an-undecided-slot](successor-cannot-offer-an-undecided-slot.md) | An undecided slot that only a dead store's encoder has becomes a gap, though the store is replaced |
+| [surround-aac-airs-no-sound](surround-aac-airs-no-sound.md) | Surround AAC aired no sound, and health was `ok` |
 | [takedown-ends-a-long-window](takedown-ends-a-long-window.md) | Taking down a match's last seconds ended an output's whole window |
 | [third-store-brings-back-old-file](third-store-brings-back-old-file.md) | The third store, back on an empty folder, took a recovered cluster to an old file, and recordings were deleted |
 | [tidy-drops-what-the-long-archive-lacks](tidy-drops-what-the-long-archive-lacks.md) | Tidying a move deleted segments that the only lasting archive lacked |
@@ -962,7 +970,9 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [upload-keeps-an-old-booking](upload-keeps-an-old-booking.md) | After a booking changed, open streams and known init segments went by the old one |
 | [upload-outlives-its-authority](upload-outlives-its-authority.md) | An endless upload went on after its authority was retired |
 | [uploads-take-the-repairs-room](uploads-take-the-repairs-room.md) | Uploads took the room that is kept for repairs, when the next media file was made late |
+| [vacate-refused-after-a-match](vacate-refused-after-a-match.md) | `place --vacate` was refused for good once a match from the cluster file was archived in that group |
 | [valid-cpix-signatures-refused](valid-cpix-signatures-refused.md) | Some validly signed CPIX files were refused, so their channels never aired |
+| [valid-rtmp-is-refused](valid-rtmp-is-refused.md) | Valid RTMP was refused, or ended a push that was on air |
 | [validate-goes-by-the-clock](validate-goes-by-the-clock.md) | With an early source, `validate --running` passed a change that `apply` refused |
 | [vanished-encoders-hold-the-archive](vanished-encoders-hold-the-archive.md) | Encoders that vanished held up the archives for their whole `keep`, though another was back |
 | [verify-and-list-pass-a-lost-end](verify-and-list-pass-a-lost-end.md) | `archive verify` and `archive list` passed a recording that had lost its end, or all of it |

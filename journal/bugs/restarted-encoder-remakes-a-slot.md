@@ -1,4 +1,4 @@
-# An encoder that restarts as the timestamps go back a little can make a slot from other pictures
+# An encoder that restarts as the timestamps go back a little can make a slot from other pictures (open)
 
 **Found by** a model's sweep of `test/anchorsim`, in one of 120 fresh seeds. It was not run on real processes.
 
@@ -8,6 +8,6 @@ Its copy comes about 4 s after the slot's start. It could air only if the slot w
 **Cause.** From one picture to the next, the timestamps go back by under a second, so the two running encoders see no jump and keep the slot that they have made. The third has not seen the pictures before.
 Its store finds the same pictures and timestamps as at the others, and rightly gives it their anchor. It then makes every slot that it has kept pictures for, and the first of those has repeated timestamps.
 
-**Why it is a limit.** The source has given one slot's timestamps to two runs of pictures, and an encoder that has started since the first cannot know that. Both are the source's pictures for that slot, so either may air.
+**Why it was called a limit.** The source has given one slot's timestamps to two runs of pictures, and an encoder that has started since the first cannot know that. Both are the source's pictures for that slot, so either may air. But the other two sites do know, and could tell it, so the judge no longer excuses it.
 
-**Test.** `TestARestartedEncoderMakesOnlyTheRepeatedSlotFromItsSecondVersion` plays seed 9064. The simulator's judge allows a second version only if the head end's timestamps went back under one anchor, and the site's encoder has started since the first.
+**Test.** `TestARestartedEncoderMakesNoSlotAgainFromRepeatedTimestamps` plays seed 9064, and is marked.

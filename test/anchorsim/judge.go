@@ -31,7 +31,6 @@ type judge struct {
 	lead          time.Duration               // by which the plan's offset puts the channel ahead of true time
 	versions      map[uint64]uint64           // the digest of each decision, by its number
 	decidedBy     map[outcome.AnchorID]uint64 // the first decision by which an encoder was given each anchor
-	repeated      int                         // slots that were made again; see missedFirstVersion
 	largest       int                         // message about anchors, in bytes
 }
 
@@ -61,9 +60,8 @@ func (w *world) must(err error) {
 // made checks a slot against every other site's, and against the time.
 func (w *world) made(by *site, input anchor.Input, n timeline.Slot, first picture, a anchor.Anchor) {
 	slot, known := w.slots[input][n]
-	if known && w.missedFirstVersion(by, slot, first, a) {
-		w.repeated++
-		return
+	if known {
+		w.expect(!w.missedFirstVersion(by, slot, first, a), "site %d makes slot %d again, from timestamps that have repeated", by.index, n)
 	}
 	if known && slot.first != first {
 		w.expect(w.mayOverlap && w.laterAnchorWins(slot, madeSlot{first: first, anchor: a}),
@@ -78,7 +76,7 @@ func (w *world) made(by *site, input anchor.Input, n timeline.Slot, first pictur
 }
 
 // missedFirstVersion reports whether the source has given a slot's timestamps to other pictures under one anchor, and the site's
-// encoder has started since the first of them. It cannot know that they repeat, so either version may air.
+// encoder has started since the first of them. Nothing tells it that they repeat.
 func (w *world) missedFirstVersion(by *site, slot madeSlot, later picture, a anchor.Anchor) bool {
 	first, frame := slot.first, w.channel.FinestGrid().FrameTime(1)
 	repeats := (later.source-first.source).Unwrap(0) < later.takenAt-first.takenAt-frame && slot.anchor.ID() == a.ID()
