@@ -11,9 +11,11 @@ import (
 
 	"lockstep/internal/base/disk"
 	"lockstep/internal/base/disk/disktest"
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
+	"lockstep/internal/protocol/wire"
 )
 
 type rig struct {
@@ -213,4 +215,21 @@ func TestADiskThatOthersFillCostsOnlyTheFilesBeyondTheLimit(t *testing.T) {
 		r.New([]byte{byte(40 + n)}).Save(labelOf(40 + n))
 	}
 	r.expect(33, 34, 35, 36, 37, 38, 39, 40, 41, 42)
+}
+
+func TestFilesGoWhenTheyExpireOrAnotherChannelOfTheirFeedIsTakenDown(t *testing.T) {
+	r := newRig(t)
+	pieces, left, rebooked := r.save(1, 9), labelOf(6), labelOf(8)
+	left.Left, rebooked.Fingerprint = true, 9
+	pieces[5].Save(left)
+	pieces[7].Save(rebooked)
+	u := wire.Unwanted{Fingerprint: 7, Expired: span.Range[int64](0, 7), TakenDown: span.Range[int64](11, 13), IsActive: true}
+	u.ExpiredTimes = span.Range(0, labelOf(7).Began.UnixMilli())
+	r.Erase(map[string]wire.Unwanted{"match-2": {Fingerprint: 7, Expired: span.Range[int64](0, 100)}, r.Channels()[0]: u})
+	if r.expect(3, 4, 5, 7, 8); !pieces[5].IsGone() {
+		t.Error("a piece that cannot air has outlasted the takedown")
+	}
+	u.IsActive, u.ExpiredTimes = false, span.Range[int64](0, 2e12)
+	r.Erase(map[string]wire.Unwanted{"match-1": u})
+	r.expect(3, 4, 7)
 }

@@ -111,6 +111,7 @@ func (n *Node) routes() http.Handler {
 	allow("POST "+raftlog.WitnessPath, func(w http.ResponseWriter, r *http.Request) { m.ServeWitness(w, r, pki.Peer(r).Name) }, pki.Packager)
 	allow("POST "+reportPath, m.serveReport, anyNode...)
 	allow("POST "+inputsPath, m.serveInputs, pki.Encoder)
+	allow("POST "+unwantedPath, n.forPlanned(n.serveUnwanted), pki.Encoder)
 	allow("POST "+blackoutsPath, m.blackouts.serve, pki.Store)
 	allow("POST "+progressPath, m.serveProgress, pki.Packager)
 	allow("POST "+lookupPath, n.forPlanned(m.serveQuestion), pki.Packager, pki.Store)

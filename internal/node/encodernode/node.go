@@ -50,6 +50,7 @@ func newNode(creds *pki.Credentials, live *config.Live, site string) *node {
 type Control interface {
 	KeepReporting(ctx context.Context, describe func(*load.Report))
 	KeepReportingInputs(ctx context.Context, report func() inputs.Report)
+	AskUnwanted(ctx context.Context, channels []string) map[string]wire.Unwanted
 }
 
 // Run runs the encoder that the options name until ctx ends. It sets Cluster, Send, State, Life, HasStreams and Spool itself. control may be nil.
@@ -110,6 +111,7 @@ func Run(ctx context.Context, live *config.Live, control Control, o synthetic.Op
 	if control != nil {
 		go control.KeepReporting(ctx, n.describe)
 		go control.KeepReportingInputs(ctx, n.inputs)
+		go keepErasing(ctx, input, control)
 	}
 	if o.Spool != nil {
 		left := &leftovers{spool: o.Spool, site: site, client: creds.Client, log: o.Log}
