@@ -200,6 +200,10 @@ func (noStores) LowWatermark(ch *config.Channel) timeline.Slot { return ch.End }
 func (noStores) Stored(*config.Channel) reconcile.Slots        { return nil }
 func (noStores) Init(*config.Channel, outcome.InitName) []byte { return nil }
 
+func (noStores) LastPeriod(*config.Channel) (outcome.Bookmark, bool) {
+	return outcome.Bookmark{}, false
+}
+
 func (noStores) Segments(context.Context, []segments.Decided, *segments.Scratch) ([][]byte, error) {
 	return nil, segments.ErrNotHeld
 }

@@ -217,3 +217,7 @@ func TestTheReferenceLoadIsRecordedEvenlyWithinBounds(t *testing.T) {
 		})
 	}
 }
+
+func (*distant) LastPeriod(*config.Channel) (outcome.Bookmark, bool) {
+	return outcome.Bookmark{}, false
+}

@@ -279,6 +279,10 @@ func (s stores) Rows(_ *config.Channel, from, to timeline.Slot) ([]outcome.Row, 
 	return s.w.rows(from, to, outcome.SiteSet(s.region[0]%7)), true
 }
 
+func (stores) LastPeriod(*config.Channel) (outcome.Bookmark, bool) {
+	return outcome.Bookmark{}, false
+}
+
 func (s stores) LowWatermark(ch *config.Channel) timeline.Slot {
 	if s.cutOff.Load() {
 		return ch.First

@@ -9,10 +9,10 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-func TestAPeriodThatAPauseStartedOutlastsArchiving(t *testing.T) {
+func TestAPeriodThatAPauseStartedOutlastsArchivingAndItsOwnStart(t *testing.T) {
 	const first, paused, end = 100, 105, 200
 	init := outcome.InitName{Digest: outcome.Of([]byte("init")).Digest}
-	periodStart := func(archive bool) timeline.Slot {
+	periodStart := func(archive bool, keptFrom timeline.Slot) timeline.Slot {
 		r := newRig(nil)
 		ended, share := *r.cfg, *r.cluster
 		ended.Archived, ended.End, share.Channels = true, end, nil
@@ -32,11 +32,19 @@ func TestAPeriodThatAPauseStartedOutlastsArchiving(t *testing.T) {
 			}
 			rows = index.Rows
 		}
-		r.Restore(&ended, rows, outcome.Inits{init: []byte("init")})
+		var noted outcome.Bookmark
+		if keptFrom > first {
+			below := end - r.cluster.Window + 1
+			noted, _ = object.ParseLastPeriodNote(object.LastPeriodNote(outcome.Bookmark{Below: below, PeriodStart: paused, Setup: rows[0].Setup()}))
+		}
+		r.Restore(&ended, rows[keptFrom-first:], outcome.Inits{init: []byte("init")}, noted)
 		r.Flush(start)
 		return r.view.PeriodStart
 	}
-	if decided, archived := periodStart(false), periodStart(true); decided != paused || archived != paused {
+	if decided, archived := periodStart(false, first), periodStart(true, first); decided != paused || archived != paused {
 		t.Errorf("the Period starts at %d as decided, and at %d as archived", decided, archived)
+	}
+	if got := periodStart(true, paused+20); got != paused {
+		t.Errorf("the Period starts at %d once its first slots have expired", got)
 	}
 }

@@ -22,7 +22,7 @@ func TestAnArchivedChannelIsListedWithNoStoreAndCostsNothingWhenIdle(t *testing.
 
 	r.Ask("news", start)
 	for _, cfg := range r.Unlisted() {
-		r.Restore(cfg, []outcome.Row{{From: 100, To: 120, Tracks: make([]outcome.Choice, 1)}}, nil)
+		r.Restore(cfg, []outcome.Row{{From: 100, To: 120, Tracks: make([]outcome.Choice, 1)}}, nil, outcome.Bookmark{})
 	}
 	now := start
 	now.Mono += 10 * time.Second
@@ -55,7 +55,7 @@ func TestALastWindowThatStartedShortIsAsShortOnceArchived(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.Restore(&archived, index.Rows, nil)
+	r.Restore(&archived, index.Rows, nil, outcome.Bookmark{})
 	r.Flush(start)
 	if from, want := r.view.Rows[0].From, archived.ShortWindowFrom(119); from != want {
 		t.Errorf("it starts at %d, and on air it started at %d", from, want)

@@ -45,10 +45,19 @@ func (p *Packager) MissEnd(cfg *config.Channel) {
 	}
 }
 
-// Restore lists an Unlisted channel from its last rows, and the init segments that its last window
-// names. The rows and their records should reach back to the start of that window's DASH Period, which otherwise starts
-// with them.
-func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcome.Inits) {
+// LastPeriod returns the bookmark after the first slot of an ended channel's last window, if the stores' rows have told it.
+func (p *Packager) LastPeriod(cfg *config.Channel) (outcome.Bookmark, bool) {
+	ch := p.channels[cfg.ID()]
+	if ch == nil || len(ch.view.Rows) == 0 || ch.lacksItsEnd() || !ch.view.PeriodKnown {
+		return outcome.Bookmark{}, false
+	}
+	return ch.run, ch.run.Below == ch.view.Rows[0].To
+}
+
+// Restore lists an Unlisted channel from its last rows, and the init segments that its last window names. noted is what LastPeriod
+// gave, or zero. Without it, the rows and their records should reach back to the start of that window's DASH Period, which otherwise
+// starts with them.
+func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcome.Inits, noted outcome.Bookmark) {
 	ch := p.channels[cfg.ID()]
 	if ch == nil || !ch.unlisted() || len(rows) == 0 {
 		return
@@ -71,6 +80,11 @@ func (p *Packager) Restore(cfg *config.Channel, rows []outcome.Row, inits outcom
 		}
 	}
 	period, _ := past.markAt(past.lowWatermark, window[0].To)
+	if past.lowWatermark = noted; rows[0].From <= noted.Below && noted.Below <= window[0].To {
+		if carried, known := past.markAt(noted, window[0].To); known {
+			period = carried
+		}
+	}
 	v.Blackouts = period.Blackouts
 	ch.trouble.gapsBelow = ch.cfg.End // these rows have not been heard
 	v.Edge, v.Rows, v.Before, v.PeriodStart, v.PeriodKnown = ch.cfg.End-1, window, before, period.PeriodStart, true

@@ -1,4 +1,4 @@
-# With parts, the `CUE` tag before a slot that joins the next can change (open)
+# With parts, the `CUE` tag before a slot that joins the next can change
 
 **Found by** a model that read [the fix of that slot's tag](joined-slot-has-the-next-ones-tag.md), and rendered its playlist after each part. No run has shown it. No picture is lost, and other outputs and MPDs are not affected.
 
@@ -7,6 +7,8 @@ The open segment is first listed with `CUE-OUT-CONT`. Once the end is decided, t
 
 **Cause.** `openingMarkers` marks a splice within such a segment before the segment, which is all that a playlist without parts can do. With parts, that place has been published by then.
 
-**Why it is open.** It was found in the last audit, which changes no product code. With parts, the tag should stand before the part that starts at the splice.
+**Fix.** With parts, such a segment opens with the tag of its own start, and a splice within it is marked after its parts, as a second splice in a tail is. Slots from before version 6 are listed as they were.
 
-**Test.** `TestAnOpenSegmentKeepsItsTagIfABreakEndsInItsJoinedSlot` is marked.
+**Cost.** A player that follows the parts learns of that splice from the `DATERANGE` first, and from the `CUE` tag only when the segment is whole.
+
+**Test.** `TestAnOpenSegmentKeepsItsTagIfABreakEndsInItsJoinedSlot`.

@@ -11,6 +11,6 @@
 Passing the join on once more would only move the second cost to three changes in a row, and shorten every live playlist by a segment.
 
 **What is fixed.** A key used to open one slot past its rotation, if that came just after a splice. A new key now counts as a new format does, and no name for HLS has a slot's media under another slot's key.
-That replaces the rule that served a protected name only where a playlist joins it. The price is that a rotation can be one of the two changes above. No release has had such outputs, so no URL has changed.
+The price is that a rotation can be one of the two changes above. Slots that `9b6c3242` published [keep its ways](break-keeps-its-first-key.md).
 
 **Test.** `TestThePicturesAfterASpliceAreListedWithinThreeSegments` and `TestASlateInTheSecondSlotAfterASpliceIsFlagged` are marked. `TestAKeyOpensNoSlotPastItsRotation` and `TestATailBeforeARotationIsASegmentByItself` fail without the fix.

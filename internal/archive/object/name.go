@@ -60,6 +60,9 @@ func TrackSlots(ch *config.Channel, track int, key string) (from, to timeline.Sl
 // EndKey names the object that holds, in decimal, the slot at which a channel was decided to end.
 func EndKey(ch *config.Channel) string { return ch.Name + "/end.txt" }
 
+// LastPeriodKey names the object that says where the first Period of an ended channel's last MPD starts.
+func LastPeriodKey(ch *config.Channel) string { return ch.Name + "/last-period.txt" }
+
 // TracksFrom returns where a listing starts so that it holds a track's objects from a slot on.
 func TracksFrom(ch *config.Channel, track int, from timeline.Slot) string {
 	return numbered(TrackDir(ch, track), from)

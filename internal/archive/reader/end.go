@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
@@ -41,4 +42,16 @@ func (set Set) DecidedEnd(ctx context.Context, ch *config.Channel) (end timeline
 		return ch.End, false
 	}
 	return end, true
+}
+
+// LastPeriod returns the first region's note of an ended channel's last Period that is whole.
+func (set Set) LastPeriod(ctx context.Context, ch *config.Channel) (outcome.Bookmark, error) {
+	return First(ctx, set, func(ctx context.Context, s *Reader) (outcome.Bookmark, error) {
+		text, err := blob.Read(ctx, s, object.LastPeriodKey(ch), 0, object.MaxLastPeriodBytes)
+		mark, ok := object.ParseLastPeriodNote(text)
+		if err == nil && !ok {
+			err = fmt.Errorf("%s: %w", object.LastPeriodKey(ch), object.ErrDamaged)
+		}
+		return mark, err
+	})
 }

@@ -37,6 +37,7 @@ type Recorder struct {
 	askedAt    time.Duration // when other regions last had nothing to add
 	hurrying   bool          // it wrote head itself and has not been idle since
 	ended      bool          // the archive has the channel's end
+	hasPeriod  bool          // and its last Period
 	tries      int           // that have failed, on the next index
 	paced      float64       // its part of the load that sets the pace
 }
@@ -90,7 +91,7 @@ func (r *Recorder) Turn(ctx context.Context, ch *config.Channel) (more bool, err
 func (r *Recorder) step(ctx context.Context, ch *config.Channel) (more bool, err error) {
 	w, from := r.writer, *r.end.Load()
 	if from >= ch.End {
-		return false, r.noteEnd(ctx, ch)
+		return false, errors.Join(r.noteLastPeriod(ctx, ch), r.noteEnd(ctx, ch))
 	}
 	if lowWatermark := min(w.Live.LowWatermark(ch), ch.End); from < lowWatermark {
 		return true, r.leap(ctx, ch, from, lowWatermark)
@@ -125,6 +126,24 @@ func (r *Recorder) noteEnd(ctx context.Context, ch *config.Channel) error {
 		err = blob.Write(ctx, r.writer.Store.Replace, key, note)
 	}
 	r.ended = err == nil
+	return err
+}
+
+// noteLastPeriod archives where the first Period of the last MPD starts, which its rows cannot tell once that slot has expired.
+func (r *Recorder) noteLastPeriod(ctx context.Context, ch *config.Channel) error {
+	if r.hasPeriod {
+		return nil
+	}
+	mark, known := r.writer.Live.LastPeriod(ch)
+	if !known {
+		return nil
+	}
+	key, note := object.LastPeriodKey(ch), object.LastPeriodNote(mark)
+	_, err := r.writer.ensureSmall(ctx, key, note)
+	if errors.Is(err, ErrDiffers) { // it is damaged, or the cluster's window has changed
+		err = blob.Write(ctx, r.writer.Store.Replace, key, note)
+	}
+	r.hasPeriod = err == nil
 	return err
 }
 

@@ -39,6 +39,8 @@ type Live interface {
 	LowWatermark(ch *config.Channel) timeline.Slot
 	// Stored returns the slots of which a store may have a copy: all from there on, and any that one has kept.
 	Stored(ch *config.Channel) span.Set[timeline.Slot]
+	// LastPeriod returns the bookmark of an ended channel's last window, if that is known.
+	LastPeriod(ch *config.Channel) (outcome.Bookmark, bool)
 	// Init returns an init segment, or nil. The zero digest stands for the track's first.
 	Init(ch *config.Channel, name outcome.InitName) []byte
 	// Segments fetches a segments.Run at the lowest priority: its first at least, and maybe not all.

@@ -219,6 +219,11 @@ func (n forArchive) End(ch *config.Channel) (end timeline.Slot) {
 	return end
 }
 
+func (n forArchive) LastPeriod(ch *config.Channel) (mark outcome.Bookmark, known bool) {
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { mark, known = core.LastPeriod(ch) })
+	return mark, known
+}
+
 func (n forArchive) Init(ch *config.Channel, name outcome.InitName) (init []byte) {
 	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { init = core.Init(ch, name) })
 	return init

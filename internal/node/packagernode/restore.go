@@ -23,7 +23,9 @@ const (
 	restoreEvery   = time.Second
 	restoreWithin  = time.Minute
 	restoredAtOnce = 16
-	// restoreSlots is how far back the start of an ended channel's last DASH Period is looked for.
+	// lastPeriodWithin lets a read pass a hung archive and a silent region.
+	lastPeriodWithin = 1500 * time.Millisecond
+	// restoreSlots is how far back the start of an ended channel's last DASH Period is looked for, if no archive has a note of it.
 	restoreSlots = 10_000
 )
 
@@ -87,9 +89,13 @@ func (n *node) restore(ctx context.Context, ch *config.Channel) error {
 	ctx, cancel := context.WithTimeout(ctx, restoreWithin)
 	defer cancel()
 	history, window := forOrigin{n}, ch.Slots(n.config.Current().Window)
-	rows, err := history.Rows(ctx, ch, max(ch.First, ch.End-ch.Slots(restoreSlots)), ch.End)
-	if err != nil {
-		rows, err = history.Rows(ctx, ch, max(ch.First, ch.End-window-ch.LeadIn()), ch.End) // older ones may have expired
+	needed := max(ch.First, ch.End-window-ch.LeadIn())
+	from := max(ch.First, ch.End-ch.Slots(restoreSlots), n.archive.KeptFrom(ch))
+	noted := n.lastPeriod(ctx, ch)
+	from = max(from, ch.SegmentStart(noted.Below-1))
+	rows, err := history.Rows(ctx, ch, min(from, needed), ch.End)
+	if err != nil && from < needed {
+		rows, err = history.Rows(ctx, ch, needed, ch.End) // older ones may be lost
 	}
 	if errors.Is(err, origin.ErrExpired) {
 		n.follower.do(func(core *packager.Packager, _ timeline.Instant) { core.Expire(ch) })
@@ -125,10 +131,22 @@ func (n *node) restore(ctx context.Context, ch *config.Channel) error {
 		}
 	}
 	n.follower.do(func(core *packager.Packager, now timeline.Instant) {
-		core.Restore(ch, rows, inits)
+		core.Restore(ch, rows, inits, noted)
 		core.Flush(now)
 	})
 	return nil
+}
+
+// lastPeriod returns the archives' note of a channel's last Period, or zero. Releases before 0.6.0 wrote none, so it waits
+// for no silent region for long.
+func (n *node) lastPeriod(ctx context.Context, ch *config.Channel) outcome.Bookmark {
+	ctx, cancel := context.WithTimeout(ctx, lastPeriodWithin)
+	defer cancel()
+	noted, err := n.archive.LastPeriod(ctx, ch)
+	if err != nil {
+		return outcome.Bookmark{}
+	}
+	return noted
 }
 
 // withRecordsOfPeriod adds the presentation records that tell where the last row's DASH Period starts.

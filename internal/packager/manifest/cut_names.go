@@ -67,6 +67,8 @@ type Cutting struct {
 	Record   outcome.InitName // has its key
 	Choices  []outcome.Choice // for each of its slots; a gap stands for the slate, or for no subtitles
 	IsWhole  bool             // it is just what other outputs serve for its slot
+
+	CrossesKeys bool // it has media under another slot's key, which only slots from before outcome.Accounted allow
 }
 
 // Cutting returns that of a name, or false if no manifest of the output can list it. The listing is of the slots that the name counts
@@ -88,13 +90,23 @@ func (l Listing) Cutting(track int, name CutName) (c Cutting, listed bool) {
 	for n := first; n <= last; n++ {
 		row, _ := s.rowOf(n)
 		choice := row.Tracks[track]
-		isPastKey := name.To != 0 && !s.sharesKey(track, row, like) // only a break's Period in DASH keeps one through a rotation
-		if isPastKey || !isText && !s.playsUnder(track, choice.Init, c.Format) {
+		if s.needsOwnKey(track, row, like) || !isText && !s.playsUnder(track, choice.Init, c.Format) {
 			choice = outcome.Choice{}
 		}
+		c.CrossesKeys = c.CrossesKeys || !choice.IsGap() && !s.sharesKey(track, row, like)
 		c.Choices = append(c.Choices, choice)
 	}
 	return c, listed
+}
+
+// Joins reports whether a playlist joins segment n to the slot before from a decode time on, and so has it under that slot's key.
+// The listing is of the slots that were decided, from up to LookBack segments before it.
+func (l Listing) Joins(track int, n timeline.Slot, from int64) bool {
+	if l.Channel.HasParts() {
+		l.Stored, l.Channel, l.Rows = &Parts{l.Channel, l.Rows}, l.Channel.Joined(), nil
+	}
+	s := l.splitter()
+	return s.startsEarly(track, n) && s.start(track, n) <= from
 }
 
 // isBoundary reports whether one of slot n's pieces starts or ends at a decode time.
@@ -123,7 +135,7 @@ func (s *splitter) cutForDASH(track int, name CutName, like outcome.Row) (c Cutt
 			continue
 		}
 		c.IsWhole = len(s.pieces(n)) == 1 && !name.HasLike
-		// Only a break's own pictures may be had under the key that it began with.
+		// Only a break's own pictures may be had in its Period.
 		return c, !name.HasLike || p.outermost() != nil && slices.ContainsFunc(cue.Unpack(like.Cues()), p.outermost().Is)
 	}
 	return c, false

@@ -14,7 +14,8 @@ import (
 // DASH names segments by their times, so an MPD simply lists every piece.
 //
 // Inserters take a Period that has an Event for one whole break. So a break stays one Period where the programme would start another.
-// Its segments are all made to play under the init segments and keys of its first slot, and the slate stands in for its gaps.
+// Its segments are all made to play under the init segments of its first slot, and the slate stands in for its gaps. Only another
+// format or key starts another, since no segment can be made to suit those.
 
 // cutPeriod is what a Period has on an output that splits.
 type cutPeriod struct {
@@ -24,6 +25,7 @@ type cutPeriod struct {
 	running   *cue.Break    // nil in the programme
 	events    []uint32      // the IDs of all the breaks that run in it
 	conformed bool          // its segments are made to suit its row
+	settled   bool          // no slot before those that were read could change it
 }
 
 // stretch is the whole slots [from, to), or else one piece of the slot from.
@@ -90,8 +92,10 @@ func (s *splitter) extend(all []period, row outcome.Row, st stretch, wouldStart 
 	if number+1 < len(pieces) {
 		to = pieces[number+1].at
 	}
-	if len(all) == 0 || !s.goesOn(&all[len(all)-1], row, own, wouldStart) {
+	isMark := number == 0 && s.isMark(row, st.from, own.outermost())
+	if len(all) == 0 || isMark || !s.goesOn(&all[len(all)-1], row, own, wouldStart) {
 		p := period{start: st.from, listedFrom: st.from, row: row, cuts: &cutPeriod{number: number, from: from, running: own.outermost()}}
+		p.cuts.settled = isMark || len(all) > 0 && all[len(all)-1].cuts.settles(p.cuts)
 		if like, ok := s.conformed(row); ok && p.cuts.running != nil {
 			p.row, p.cuts.conformed = like, true
 		}
@@ -110,6 +114,37 @@ func (s *splitter) extend(all []period, row outcome.Row, st stretch, wouldStart 
 		}
 	}
 	return all
+}
+
+// isMark reports whether a Period starts with slot n whatever came before, given the break that it starts in.
+func (s *splitter) isMark(row outcome.Row, n timeline.Slot, running *cue.Break) bool {
+	ch := s.Channel
+	if s.Form != Live || s.PeriodEvery == 0 {
+		return false
+	}
+	if running == nil {
+		return n%s.PeriodEvery == 0
+	}
+	lasted := ch.SegmentOf(n) - ch.SegmentOf(ch.Segment.Into(running.Opens))
+	isDue := s.BreakEvery > 0 && lasted > 0 && lasted%s.BreakEvery == 0
+	return isDue && n == ch.SegmentStart(n) && s.record(row).Accounted()
+}
+
+// settles reports whether the Period that follows p is settled. Only within a break does that go by the slot with which p opened.
+func (p *cutPeriod) settles(next *cutPeriod) bool {
+	return p.settled || next.running == nil || !sameBreak(p.running, next.running)
+}
+
+// SettledFrom returns the first slot from which a live MPD would be the same whatever came before its rows, or else their end.
+func (l Listing) SettledFrom() timeline.Slot {
+	from := l.from()
+	for _, p := range l.splitter().periods() {
+		if p.cuts.settled {
+			break
+		}
+		from = p.listedTo
+	}
+	return from
 }
 
 func (s *splitter) goesOn(p *period, row outcome.Row, next *piece, wouldStart bool) bool {
@@ -140,11 +175,12 @@ func (s *splitter) conformed(opening outcome.Row) (like outcome.Row, ok bool) {
 	return like, true
 }
 
-// suits reports whether a row has the tracks of a conformed one, and all its media can play under that one's init segments.
+// suits reports whether a row has the tracks of a conformed one, and all its media can play under that one's init segments and keys.
 func (s *splitter) suits(like, row outcome.Row) bool {
 	for i, choice := range row.Tracks {
 		isMedia := !choice.IsGap() && s.Channel.Tracks[i].Kind != config.Text
-		if choice.IsAbsent() != like.Tracks[i].IsAbsent() || isMedia && !s.playsUnder(i, choice.Init, like.Tracks[i].Init) {
+		isMisfit := isMedia && (!s.playsUnder(i, choice.Init, like.Tracks[i].Init) || s.needsOwnKey(i, row, like))
+		if isMisfit || choice.IsAbsent() != like.Tracks[i].IsAbsent() {
 			return false
 		}
 	}

@@ -123,12 +123,7 @@ func (s *splitter) changesMap(track int, n timeline.Slot) bool {
 	before, _ := s.firstRow(n - 1)
 	row, known := s.firstRow(n)
 	return known && s.Channel.Tracks[track].Kind != config.Text && s.hasMap(track, row) &&
-		(!s.playsUnder(track, formatOf(row.Tracks[track]), formatOf(before.Tracks[track])) || !s.sharesKey(track, row, before))
-}
-
-// sharesKey reports whether two rows give a track the same key, or none.
-func (l *Listing) sharesKey(track int, a, b outcome.Row) bool {
-	return mapping{key: l.key(track, a)}.equal(mapping{key: l.key(track, b)})
+		(!s.playsUnder(track, formatOf(row.Tracks[track]), formatOf(before.Tracks[track])) || s.needsOwnKey(track, row, before))
 }
 
 // hasMap reports whether a row gives a track a format, and any key that it needs.
@@ -146,6 +141,33 @@ func (s *splitter) startsEarly(track int, n timeline.Slot) bool {
 // isCut reports whether segment n is not just its slot.
 func (s *splitter) isCut(track int, n timeline.Slot) bool {
 	return s.startsEarly(track, n) || s.startsEarly(track, n+1)
+}
+
+// isAccounted is presentation.Record.Accounted for slot n.
+func (s *splitter) isAccounted(n timeline.Slot) bool {
+	row, known := s.firstRow(n)
+	return known && s.record(row).Accounted()
+}
+
+// needsParameterSets reports whether segment n, though it is just its slot, must bring its own as a cut one does.
+//
+// A segment that is cut may end with another encoder's, or the slate's. A decoder keeps those until the map changes, and through gaps.
+// LookBack slots cannot always tell whether the segment before was cut, so this holds wherever it would matter. Parts bring their own anyway.
+func (s *splitter) needsParameterSets(track int, n timeline.Slot) bool {
+	if s == nil || !s.Channel.External || s.Channel.OfParts || s.Channel.Tracks[track].Kind != config.Video {
+		return false
+	}
+	row, _ := s.rowOf(n)
+	before, known := s.rowOf(n - 1)
+	own := row.Tracks[track]
+	if !known || own.IsGap() || before.Tracks[track].IsAbsent() {
+		return false
+	}
+	if last := before.Tracks[track]; last.IsGap() || last.Init == own.Init {
+		return last.IsGap() && s.isAccounted(n)
+	}
+	opening, known := s.rowOf(n - 2)
+	return known && formatOf(opening.Tracks[track]) == own.Init && s.isAccounted(n)
 }
 
 // cutOpening returns the map, the time and the delay of a segment that is cut. They are those of the slot in which it starts.
@@ -227,9 +249,11 @@ func (w *breakTags) openingMarkers(s *splitter, track int, n timeline.Slot) {
 	if _, known := s.firstRow(n - 1); !known && running != nil && running.Opens < starts {
 		before = running
 	}
-	if tail := s.tail(n - 1); tail != nil {
+	if s.opensUndecided(track, n) {
+		running, starts = before, s.Channel.Segment.Times(n-1)
+	} else if tail := s.tail(n - 1); tail != nil {
 		running, starts = tail.outermost(), tail.at
-	} else if s.joinsNext(track, n-1) {
+	} else if s.joinsNext(track, n-1) && s.isAccounted(n-1) {
 		if _, known := s.firstRow(n); !known { // a recording ends here, and says nothing of the break's end
 			running = before
 		}
@@ -244,13 +268,29 @@ func (w *breakTags) openingMarkers(s *splitter, track int, n timeline.Slot) {
 	}
 }
 
-// laterMarkers marks a second splice in the tail with which segment n starts.
-func (w *breakTags) laterMarkers(s *splitter, n timeline.Slot) {
-	tail := s.tail(n - 1)
-	if tail == nil {
-		return
+// opensUndecided reports whether segment n opens with the whole slot before, whose first parts are listed before its splices are known.
+func (s *splitter) opensUndecided(track int, n timeline.Slot) bool {
+	return s.Stored != nil && s.joinsNext(track, n-1) && s.isAccounted(n-1)
+}
+
+// laterMarkers marks the splices inside segment n that its opening tags could not. They follow its parts.
+func (w *breakTags) laterMarkers(s *splitter, track int, n timeline.Slot) {
+	moveOn := func(at time.Duration, from, to *cue.Break) {
+		if !sameBreak(from, to) {
+			w.mark(at, from, nil, to)
+		}
 	}
-	if _, known := s.firstRow(n); known && !sameBreak(tail.outermost(), s.runningAt(n)) {
-		w.mark(tail.at, tail.outermost(), nil, s.runningAt(n))
+	last := s.tail(n - 1)
+	if s.opensUndecided(track, n) {
+		if last == nil {
+			last = &piece{at: s.Channel.Segment.Times(n - 1)}
+			if running := s.runningAt(n - 1); running != nil {
+				last.breaks = []cue.Break{*running}
+			}
+		}
+		moveOn(last.at, s.runningAt(n-1), last.outermost())
+	}
+	if _, known := s.firstRow(n); known && last != nil {
+		moveOn(last.at, last.outermost(), s.runningAt(n))
 	}
 }

@@ -230,7 +230,10 @@ func TestASlotThatJoinsTheNextHasTheTagsOfItsOwnStart(t *testing.T) {
 		for _, row := range l.Rows[2:] {
 			row.Tracks[0].Init = outcome.DigestOf(init)
 		}
-		return l
+		return inVersion(l, outcome.Newest, 0)
+	}
+	if got := lengthsAndTags(inVersion(listing(Recording, 3), outcome.Recorded, 0)); got != "2 0.8 OUT 1.2 IN 2" {
+		t.Errorf("a recording that 9b6c3242 published has changed to %s", got)
 	}
 	live := listing(Live, 4)
 	if got := lengthsAndTags(live); got != "2 0.8 OUT 1.2 4" {
@@ -246,12 +249,12 @@ func TestASlotThatJoinsTheNextHasTheTagsOfItsOwnStart(t *testing.T) {
 
 // The break runs from 2.8 s to 5.2 s, and the pictures' format changes at 4 s. So it ends in the third part of a slot that joins the next.
 func TestAnOpenSegmentKeepsItsTagIfABreakEndsInItsJoinedSlot(t *testing.T) {
-	rewritten := openbug.Expect(t, "joined-slots-tag-changes", "the open segment had")
 	whole := channel(timeline.NewRatio(2, 1), timeline.NewRatio(50, 1), timeline.Ratio{})
 	ch, _ := whole.InParts(timeline.NewRatio(1, 2))
 	const opens, closes = 2800 * time.Millisecond, 5200 * time.Millisecond
-	parts := history{ch, make([]int, 11)}.whole(Live)
-	for _, row := range parts.Rows[5:] {
+	parts := history{ch, make([]int, 16)}.whole(Live)
+	inVersion(parts, outcome.Newest, 0)
+	for _, row := range parts.Rows[5:10] {
 		row.Tracks[ch.Lead()].Cues = cue.Pack([]cue.Break{{Start: opens, Opens: opens}})
 	}
 	parts.Rows[10].Tracks[ch.Lead()].Cues = cue.Pack([]cue.Break{{Start: opens, Opens: opens, Closes: closes}})
@@ -269,15 +272,18 @@ func TestAnOpenSegmentKeepsItsTagIfABreakEndsInItsJoinedSlot(t *testing.T) {
 	}
 	tagAfter := func(count int) string {
 		listed := &Parts{ch, parts.Rows[:count]}
-		l := Listing{Channel: whole, Inits: parts.Inits, Rows: Join(ch, parts.Rows[:8]), Breaks: config.Breaks{Split: true}, Parts: listed, Stored: listed}
+		l := Listing{Channel: whole, Inits: parts.Inits, Rows: Join(ch, listed.Rows), Breaks: config.Breaks{Split: true}, Parts: listed, Stored: listed}
 		_, open, _ := strings.Cut(string(Media(l, 0, false)), "#EXTINF:1.2")
-		return regexp.MustCompile(`CUE-.*`).FindString(open)
+		return strings.Join(regexp.MustCompile(`CUE-.*`).FindAllString(open, -1), " ")
 	}
 	before, after := tagAfter(10), tagAfter(11)
 	if before != "CUE-OUT-CONT:ElapsedTime=1.200" {
 		t.Fatalf("the joined slot opens with %q", before)
 	}
 	if after != before {
-		rewritten.Errorf("the open segment had %s, and now has %s", before, after)
+		t.Errorf("the open segment had %s, and now has %s", before, after)
+	}
+	if whole := tagAfter(16); whole != before+" CUE-IN" {
+		t.Errorf("the whole segment has %s", whole)
 	}
 }

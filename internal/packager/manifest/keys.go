@@ -25,6 +25,17 @@ func (l *Listing) key(track int, row outcome.Row) *presentation.Key {
 	return l.record(row).Key(&l.Channel.Tracks[track])
 }
 
+// sharesKey reports whether two rows give a track the same key, or none.
+func (l *Listing) sharesKey(track int, a, b outcome.Row) bool {
+	return mapping{key: l.key(track, a)}.equal(mapping{key: l.key(track, b)})
+}
+
+// needsOwnKey reports whether a track's media in a row may not be served under the key of an earlier row.
+// 9b6c3242 went on with a key after a splice, and its slots stay as it published them.
+func (l *Listing) needsOwnKey(track int, row, earlier outcome.Row) bool {
+	return l.Channel.Encrypts(track) && l.record(row).Accounted() && !l.sharesKey(track, row, earlier)
+}
+
 // withoutKeyless returns a row with gaps in place of the tracks that have no key of their class.
 func (l *Listing) withoutKeyless(row outcome.Row) outcome.Row {
 	record := l.record(row)

@@ -53,6 +53,7 @@ type Listing struct {
 	// These are for an output that splits.
 	Earlier    []outcome.Row // are read and not listed: LookBack slots, or for an MPD all from where its first Period may start
 	Stored     *Parts        // for a playlist of a channel with parts: those of Earlier and Rows, and any that Parts has after them; folded
+	BreakEvery timeline.Slot // if set, a break has a new Period after so many segments, since retention may take the start of a longer one
 	Bookmarked bool          // the MPD has the cluster's window, and starts a Period wherever that does too
 
 	LicenceBase    string        // the base URL at which an MPD's players ask for Clear Key licences

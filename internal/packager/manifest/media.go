@@ -112,12 +112,12 @@ func Media(l Listing, track int, skip bool) []byte {
 			}
 			t.noSubtitlesRanges(&l, track, row, n, n+1)
 			if split != nil {
-				breaks.laterMarkers(split, n)
+				breaks.laterMarkers(split, track, n)
 			} else {
 				breaks.markers(&l, row, n)
 			}
 			switch gone := l.Takedowns.Touch(ch, n, n+1); {
-			case split.isCut(track, n):
+			case split.isCut(track, n), split.needsParameterSets(track, n):
 				t.cutSegment(split, track, n)
 			case ch.Tracks[track].Kind == config.Text:
 				t.textSegment(&ch.Tracks[track], n, row.Tracks[track], gone)
@@ -129,7 +129,7 @@ func Media(l Listing, track int, skip bool) []byte {
 	next := outcome.Row{From: l.to()}
 	if l.finished() && split.startsEarly(track, next.From) || split.startsEarly(track, next.From+1) { // a last tail, or a splice among the newest parts
 		begin(next.From, next)
-		breaks.laterMarkers(split, next.From)
+		breaks.laterMarkers(split, track, next.From)
 		t.cutSegment(split, track, next.From)
 		next.From++
 	}

@@ -96,7 +96,7 @@ func (w *waiter) lostItsTrack(s *state) bool {
 
 // stateOf returns the state that follows last, which may be nil.
 func (c *channel) stateOf(view packager.View, last *state) *state {
-	next := &state{View: view, backups: c.origin.backups}
+	next := &state{View: view, backups: *c.origin.backups.Load()}
 	if last != nil && last.Edge == view.Edge && len(last.Rows) == len(view.Rows) {
 		if next.advanced = last.advanced; last.Channel == view.Channel {
 			next.documents, next.newest = last.documents, last.newest

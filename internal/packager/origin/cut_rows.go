@@ -25,7 +25,7 @@ func (c *channel) gatherBookmarked(ctx context.Context, s *state, _ *request, wi
 		return nil
 	}
 	ch, from := s.Channel, first(l.Rows)
-	l.PeriodEvery, l.Bookmarked = ch.Slots(window.every), true
+	l.PeriodEvery, l.BreakEvery, l.Bookmarked = ch.Slots(window.every), window.breakEvery, true
 	oldest := min(from, ch.Slots(window.oldest))
 	decided := ch.SegmentStart(max(l.SharedStart(), from-from%l.PeriodEvery, oldest))
 	var older manifest.Listing

@@ -96,7 +96,12 @@ func (c *channel) makeCut(ctx context.Context, s *state, q *request, name manife
 		return b, err
 	}
 	cutting, listed := l.Cutting(int(q.track), name)
+	if listed && name.To != 0 && cutting.CrossesKeys {
+		listed, err = c.mayShareKey(ctx, s, q, name)
+	}
 	switch {
+	case err != nil:
+		return b, err
 	case !listed:
 		return body{passing: true}, nil
 	case cutting.IsWhole:
@@ -130,6 +135,21 @@ func (c *channel) makeCut(ctx context.Context, s *state, q *request, name manife
 		joined = append(joined, media...)
 	}
 	return newBody(joined), err
+}
+
+// mayShareKey reports whether a playlist lists a name that crosses keys. It reads no further back than it must, since the slots
+// before a playlist's may be undecided or gone.
+func (c *channel) mayShareKey(ctx context.Context, s *state, q *request, name manifest.CutName) (may bool, err error) {
+	ch, n := s.Channel, s.Channel.SegmentOf(q.slot)
+	for from := n - 1; !may && err == nil && from >= max(n-manifest.LookBack, ch.SegmentOf(ch.First)); from-- {
+		l := s.listing(q)
+		l.Parts = nil
+		if l.Rows, err = c.origin.past.history.rows(ctx, c, s, max(ch.Slots(from), ch.First), q.slot+1); err == nil {
+			l.Inits, err = c.initsOf(ctx, s, l.Rows)
+		}
+		may = err == nil && l.Joins(int(q.track), n, name.From)
+	}
+	return may, err
 }
 
 // cutMedia cuts pictures or sound out of one slot's. Pictures that may follow those of another init segment get their own's parameter sets.

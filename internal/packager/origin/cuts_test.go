@@ -286,3 +286,95 @@ func TestATailBeforeARotationIsASegmentByItself(t *testing.T) {
 		}
 	})
 }
+
+// Whoever has only the first key must not be able to play on to the end of the break.
+func TestABreaksPeriodEndsAtARotation(t *testing.T) {
+	simulateProtected(t, nil, func(r *protectedRig) {
+		n, g := r.rotation, &r.ch.Tracks[0].Grid
+		r.splitBeforeRotation(2)
+		r.publish(0, lease)
+		r.get(uk(mpd)).has(fmt.Sprintf(`<Period id="%d-1"`, n-2), fmt.Sprintf(`<Period id="%d"`, n), fmt.Sprint("cut/", n, "/$Time$"))
+		if !r.hasUnder(fmt.Sprint(n, "/", g.Name(n+1)), n+1, n) {
+			t.Error("the rest of the break is not served under its own key")
+		}
+		r.get(uk(fmt.Sprint("/live/news/360p/cut/", n-2, "/", g.Name(n), ".m4s"))).is(http.StatusNotFound)
+	})
+}
+
+// That release went on with a key after a splice. What it listed must keep its bytes, and no other name may cross the rotation.
+func TestARotationAfterASpliceStaysAsTheLastReleasePublishedIt(t *testing.T) {
+	simulateProtected(t, nil, func(r *protectedRig) {
+		n, g := r.rotation, &r.ch.Tracks[0].Grid
+		var names [2]outcome.Names
+		for i, from := range []timeline.Slot{r.ch.First, n} {
+			record := r.record(from)
+			record.Version = outcome.Recorded
+			names[i] = r.name(record)
+		}
+		r.leadNames = func(slot timeline.Slot) outcome.Names { return names[min(max(slot-n+1, 0), 1)] }
+		splice := r.splitBeforeRotation(1)
+		r.publish(0, lease)
+		joined := fmt.Sprint(splice, "-", g.Name(n+1))
+		r.get(uk(playlist)).has(joined)
+		if !r.hasUnder(joined, n, n-1) || !r.hasUnder(fmt.Sprint(n-1, "/", g.Name(n+2)), n+2, n-1) {
+			t.Error("a segment has other bytes than it was published with")
+		}
+		r.get(uk(fmt.Sprint("/live/news/360p/cut/", g.Name(n-1), "-", g.Name(n+1), ".m4s"))).is(http.StatusNotFound)
+	})
+}
+
+// The segment after the splice is under the first encoder's map, and ends with other parameter sets. A decoder would keep those.
+func TestTheFirstPlainSegmentAfterACutBringsItsParameterSets(t *testing.T) {
+	for name, c := range map[string]struct {
+		other, lost []timeline.Slot // counted from the splice's slot
+		first       timeline.Slot
+	}{
+		"another encoder":            {other: []timeline.Slot{1}, first: 2},
+		"the slate":                  {lost: []timeline.Slot{1}, first: 2},
+		"another encoder, then gaps": {other: []timeline.Slot{1}, lost: []timeline.Slot{2, 3, 4}, first: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				cut, g := r.edge-6, &r.ch.Tracks[0].Grid
+				r.ch.External = true
+				r.splitAt(cut)
+				other := picture.NewCoder(r.ch, 0, 0).With(picture.Setup{Tuning: 1}).Init()
+				r.named = r.named.With(outcome.InitName{Digest: outcome.DigestOf(other)}, other)
+				r.changePictures(func(n timeline.Slot) bool { return slices.Contains(c.other, n-cut) }, func(c *outcome.Choice) { c.Init = outcome.DigestOf(other) })
+				r.changePictures(func(n timeline.Slot) bool { return slices.Contains(c.lost, n-cut) }, func(c *outcome.Choice) { c.Value = outcome.Value{} })
+				r.publish(0, lease)
+				n := cut + c.first
+				own := fmt.Sprint("cut/", g.Name(n), "-", g.Name(n+1), ".m4s")
+				r.get(uk(playlist)).has(own, fmt.Sprint("\n", g.Name(n+1), ".m4s"))
+				want := must(cmaf.SelfDescribing(r.bytesOf(0, n), must(cmaf.ParseInit(r.inits[0]))))
+				if got := r.samples(uk("/live/news/360p/" + own)); !bytes.Equal(got[0].Data, must(cmaf.Samples(want, cmaf.Init{TrackID: 1}))[0].Data) {
+					t.Error("its first picture lacks them")
+				}
+			})
+		})
+	}
+}
+
+// As after a lost return cue.
+func TestABreakThatOutlastsTheRetentionKeepsItsPeriods(t *testing.T) {
+	for name, output := range map[string]config.Output{"the cluster's window": {}, "its own": {Window: 5 * time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				const kept, lasts = 30, 30 - 6 - window
+				opens := r.edge
+				r.splitAt(opens)
+				output.Split = true
+				r.addOutputKeptFor(output, kept*2*time.Second)
+				for range 2 * kept {
+					r.expired = r.edge + 2 + 4 - kept
+					r.publish(1, lease)
+					for _, period := range wholePeriod.FindAllStringSubmatch(string(r.get(uk(mpd)).is(http.StatusOK).Body), -1) {
+						if n := number(period[1]); n > opens && (n-opens)%lasts != 0 {
+							t.Fatalf("a Period starts %d segments into the break", n-opens)
+						}
+					}
+				}
+			})
+		})
+	}
+}

@@ -35,10 +35,13 @@ type story struct {
 
 const storySegments, storyLead, protectedSeeds = 28, 1, 8
 
-func newStory(t *testing.T, seed uint64) *story {
+func newStory(t *testing.T, seed uint64) *story { return newStoryOf(t, seed, storySegments, 0) }
+
+// newStoryOf returns one of so many segments, which the archives keep for some time, or for ever.
+func newStoryOf(t *testing.T, seed uint64, segments timeline.Slot, retention time.Duration) *story {
 	random, ch := rand.New(rand.NewPCG(seed, 0)), newChannel()
 	ch.First, ch.External, ch.Slate = ch.First+age, true, seed&1 != 0
-	ch.End = ch.First + storySegments
+	ch.End, ch.ArchiveRetention = ch.First+segments, retention
 	low := ch.Tracks[0]
 	low.Name, low.Captions, low.Until = "low", "CC1=en", ch.First+15+random.Int64N(8)
 	codec := [...]string{config.WebVTT, config.IMSC}[seed>>1&1]
@@ -67,10 +70,11 @@ func newStory(t *testing.T, seed uint64) *story {
 // move sends the viewers to a packager that has seen none of the match.
 func (s *story) move() {
 	s.start()
-	s.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{s.ch}, Window: window, ArchiveSpan: config.DefaultArchiveSpan, Outputs: []config.Output{
+	s.origin.Reconfigure(&config.Cluster{Channels: []*config.Channel{s.ch}, Window: window, ArchiveSpan: config.DefaultArchiveSpan, Regions: []config.Region{{}}, Outputs: []config.Output{
 		{Name: "live"}, {Name: "uk"}, {Name: "cheap", Filter: must(config.ParseFilter("video_bitrate:0-200000"))},
 		{Name: "late", Delay: 6 * time.Second}, {Name: "long", Window: 30 * time.Second},
 		{Name: "split", Breaks: config.Breaks{Split: true}}, {Name: "late-split", Delay: 6 * time.Second, Window: 30 * time.Second, Breaks: config.Breaks{Split: true}},
+		{Name: "long-split", Window: 5 * time.Minute, Breaks: config.Breaks{Split: true}},
 		{Name: "cdn", Breaks: config.Breaks{Interstitials: "https://ads.example/list"}, Delivery: config.Delivery{CDNs: []config.CDN{{Name: "a", URL: "https://a.example"}}, Carried: []string{"token"}}},
 	}})
 }
@@ -310,6 +314,7 @@ func (s *story) readMPD(folder, file string) {
 			s.serves(folder + r[1] + r[2])
 			s.serves(folder + r[1] + strings.Replace(r[3], "$Time$", r[4], 1))
 		}
+		s.staysInPeriod(folder+strings.TrimPrefix(file, manifest.FinalPrefix), period[1], period[3])
 		offers := periodsOffsets.ReplaceAllString(fixed, "")
 		if isNew && offers == before && file == "manifest.mpd" && !s.ch.HasParts() && !strings.Contains(folder, "split") {
 			s.explain(folder, must(strconv.ParseInt(period[1], 10, 64)))
@@ -318,16 +323,70 @@ func (s *story) readMPD(folder, file string) {
 	}
 }
 
+// staysInPeriod checks that no segment of an MPD has had another Period, length or URL.
+func (s *story) staysInPeriod(mpd, id, period string) {
+	for _, r := range representation.FindAllStringSubmatch(period, -1) {
+		var at int64
+		for _, entry := range timelineEntry.FindAllStringSubmatch(r[4], -1) {
+			at = max(at, number(entry[1]))
+			for range 1 + number(entry[3]) {
+				s.stays(fmt.Sprint("the segment at ", at, " of ", r[1], " in ", mpd), id+" "+r[3]+" "+entry[2])
+				at += number(entry[2])
+			}
+		}
+	}
+}
+
 // explain wants a cause for a Period that offers just what the one before it does.
 func (s *story) explain(folder string, n timeline.Slot) {
 	rows := s.rows(n-1, n+1)
 	keysOf := func(row outcome.Row) *presentation.KeySet { return s.recordOf(row).Keys }
 	switch {
-	case rows[0].HasGap(), rows[1].HasGap(), rows[1].Paused(), n%manifest.PeriodSlots(s.ch) == 0:
+	case rows[0].HasGap(), rows[1].HasGap(), rows[1].Paused(), n%s.periodEvery(folder) == 0:
 	case rows[0].Tracks[0].Init != rows[1].Tracks[0].Init, s.ch.NextChange(n-1) == n:
 	case !manifest.Corrected(rows[:1], s.named), !keysOf(rows[0]).Equal(keysOf(rows[1])):
 	default:
 		s.Errorf("%s starts Period %d for no cause", folder, n)
+	}
+}
+
+// periodEvery returns how often an output with its own window starts a Period.
+func (s *story) periodEvery(folder string) timeline.Slot {
+	if s.ch.ArchiveRetention == 0 {
+		return manifest.PeriodSlots(s.ch)
+	}
+	const slack, delay = 6, 3
+	every := s.ch.Segment.Into(s.ch.ArchiveRetention) - slack - window
+	if strings.Contains(folder, "late") {
+		every -= delay
+	}
+	return every
+}
+
+// The archives keep little more than the window, so that retention passes through breaks, Periods and the longer windows.
+// Each deletion comes as early as it may, and viewers keep moving to packagers that have kept no rows.
+func TestNoManifestChangesAsRetentionPasses(t *testing.T) {
+	for _, seed := range []uint64{0, 1, 2, 4, 9, 12} {
+		inParallel(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
+			const segments = 48
+			kept := timeline.Slot(21 + seed%3)
+			s := newStoryOf(t, seed, segments, time.Duration(kept)*2*time.Second)
+			for step := range s.ch.Slots(segments) - 1 {
+				if s.expired = s.ch.SegmentStart(s.edge + 2 - s.ch.Slots(kept-6)); step%5 == 0 {
+					s.move()
+				}
+				s.step()
+				for _, output := range []string{"long", "split", "late-split", "long-split"} {
+					folder := config.OutputPath(output) + "news/"
+					s.readPlaylist(folder+"360p/", "media.m3u8")
+					s.readMPD(folder, "manifest.mpd")
+					s.readMPD(folder, manifest.PartsMPD)
+				}
+			}
+			if len(s.said) < 4*3*segments {
+				t.Errorf("only %d entries were listed", len(s.said))
+			}
+		})
 	}
 }
 

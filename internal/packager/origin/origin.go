@@ -96,7 +96,7 @@ type Origin struct {
 	roster   roster
 	followed sync.Map     // of the channels, as keys, those that the packager follows
 	firstDue atomic.Int64 // by timeline.Mono; none of those is due before it
-	backups  []string
+	backups  atomic.Pointer[[]string]
 	outputs  atomic.Pointer[outputs]
 	past     past
 	pages    pages
@@ -115,7 +115,7 @@ func New(ctx context.Context, options Options) *Origin {
 
 // Reconfigure adopts a new list of channels, outputs and backup regions.
 func (o *Origin) Reconfigure(cluster *config.Cluster) {
-	o.backups = manifest.BackupsOf(cluster)
+	o.backups.Store(new(manifest.BackupsOf(cluster)))
 	o.configureOutputs(cluster)
 	o.carryOver(cluster)
 }

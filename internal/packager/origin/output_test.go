@@ -331,3 +331,15 @@ func TestACacheIsToldToAdmitNobodyToAnOutputThatIsGone(t *testing.T) {
 		r.get("/out/removed/admission").is(503)
 	})
 }
+
+// Only the race detector can fail this.
+func TestAChangeOfPlanRacesWithNoRequest(t *testing.T) {
+	simulate(t, func(r *rig) {
+		unasked := *r.ch
+		unasked.Name = "sport"
+		plan := &config.Cluster{Channels: []*config.Channel{r.ch, &unasked}, Window: window}
+		r.origin.Reconfigure(plan)
+		go r.origin.Reconfigure(plan)
+		r.get("/live/sport/master.m3u8").held()
+	})
+}

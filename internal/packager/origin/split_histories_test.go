@@ -149,7 +149,7 @@ func (s *story) checkSplitMPD(folder, query string, from timeline.Slot) (exact i
 	return exact
 }
 
-// dividesBreak reports whether the break that starts then has what no one Period can: the end of a track, or a track with no key as it opens.
+// dividesBreak reports whether the break that starts then has what no one Period can: the end of a track, another key, or a track with no key as it opens.
 func (s *story) dividesBreak(start time.Duration) bool {
 	opens := s.ch.SegmentStart(s.ch.Segment.Into(start))
 	for _, row := range s.rows(opens, opens+s.ch.Slots(2)) {
@@ -157,8 +157,15 @@ func (s *story) dividesBreak(start time.Duration) bool {
 			return true
 		}
 	}
-	ended := s.rows(s.ch.Tracks[2].Until, s.ch.Tracks[2].Until+1)[0]
-	return slices.ContainsFunc(cue.Unpack(ended.Cues()), func(b cue.Break) bool { return b.Start == start })
+	runsIn := func(n timeline.Slot) bool {
+		return slices.ContainsFunc(cue.Unpack(s.rows(n, n+1)[0].Cues()), func(b cue.Break) bool { return b.Start == start })
+	}
+	for n := s.ch.SegmentOf(opens) + 1; n < s.ch.SegmentOf(s.ch.End) && runsIn(s.ch.Slots(n)); n++ {
+		if s.rotates(&s.ch.Tracks[0], n) || s.rotates(&s.ch.Tracks[1], n) {
+			return true
+		}
+	}
+	return runsIn(s.ch.Tracks[2].Until)
 }
 
 // hasSplice reports whether a break opens or closes in segment n.

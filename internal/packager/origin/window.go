@@ -95,18 +95,26 @@ func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Tak
 // gatherWindow fills in the rows of an own window.
 func (c *channel) gatherWindow(ctx context.Context, s *state, q *request, window reach, l *manifest.Listing) error {
 	s = cmp.Or(s.joined, s)
-	if l.PeriodEvery = window.every; !q.inParts && (!q.thumbnail || s.delay > 0) {
+	if l.PeriodEvery, l.BreakEvery = window.every, window.breakEvery; !q.inParts && (!q.thumbnail || s.delay > 0) {
 		l.Parts = nil
 	}
 	if err := c.gather(ctx, s, window.readFrom, s.Edge+1, l); err != nil {
 		return err
 	}
 	if l.Split && q.kind == mpd {
-		if err := c.gatherBreakStart(ctx, s, l, func(from timeline.Slot) (timeline.Slot, error) { return max(from, window.oldest), nil }); err != nil {
+		lacksStart := false
+		err := c.gatherBreakStart(ctx, s, l, func(from timeline.Slot) (timeline.Slot, error) {
+			lacksStart = lacksStart || from < window.oldest
+			return max(from, window.oldest), nil
+		})
+		if err != nil {
 			return err
 		}
+		if lacksStart && l.Form == manifest.Live && s.newest.Accounted() { // a Period goes whole once retention may have its start
+			window.from = max(window.from, min(l.SettledFrom(), window.latest))
+		}
 	}
-	l.PeriodStart = l.PeriodOf(window.from)
+	l.PeriodStart = s.periodStart(q, l, window)
 	if l.Split && l.Form == manifest.Live {
 		l.Earlier = clip(l.Rows, first(l.Rows), window.from)
 	}
@@ -114,12 +122,24 @@ func (c *channel) gatherWindow(ctx context.Context, s *state, q *request, window
 	return cmp.Or(c.gatherStored(ctx, s, q, l), c.gatherBefore(ctx, s, q, l))
 }
 
+// periodStart returns where the Period of an own window's first slot starts. If the edge has stood still while retention took the
+// rows that tell, the stores' bookmark may still show that nothing has started one since the last multiple of every.
+func (s *state) periodStart(q *request, l *manifest.Listing, window reach) timeline.Slot {
+	mark := max(s.Channel.First, window.from-window.from%window.every)
+	if q.kind != mpd || first(l.Rows) <= mark || !s.PeriodKnown || window.from > first(s.Rows) || s.listing(q).PeriodStart > mark {
+		return l.PeriodOf(window.from)
+	}
+	return mark
+}
+
 // reach is how far back an output's window goes, in segments.
 type reach struct {
-	from     timeline.Slot // the first that it lists
-	readFrom timeline.Slot // the first whose row tells where its DASH Period starts
-	every    timeline.Slot // how often a Period starts, at least
-	oldest   timeline.Slot // the first that is sure to be kept
+	from       timeline.Slot // the first that it lists
+	latest     timeline.Slot // how far retention may move that: the start of the cluster's window
+	readFrom   timeline.Slot // the first whose row tells where its DASH Period starts
+	every      timeline.Slot // how often a Period starts, at least
+	breakEvery timeline.Slot // the same within a break, on an output that splits; 0 if nothing is ever deleted
+	oldest     timeline.Slot // the first that is sure to be kept
 }
 
 // windowReach returns that of an output's window that ends before to. The window gives up what retention takes, a Period at a time,
@@ -129,34 +149,41 @@ type reach struct {
 // that only if the edge has stood still.
 func (c *channel) windowReach(s *state, q *request, to timeline.Slot) reach {
 	ch, cluster := s.Channel, c.origin.roster.cluster.Load()
-	usual, every := cluster.Window, manifest.PeriodSlots(ch)
+	usual := cluster.Window
+	w := reach{latest: to - usual, every: manifest.PeriodSlots(ch)}
 	length := q.output.WindowIn(ch, usual)
 	if q.kind == mpd && manifest.Corrected(s.Rows, s.Inits) {
 		length = max(length, config.MinWindow) // or it would not list the place to play
 	}
-	from := max(ch.First, to-min(length, MaxSpan-every))
-	stored, _, _ := s.asArchived(from, to)
-	oldest := stored.Channel.SegmentFrom(c.origin.options.Core.Oldest(stored.Channel))
+	w.from = max(ch.First, to-min(length, MaxSpan-w.every))
+	stored, _, _ := s.asArchived(w.from, to)
+	w.oldest = stored.Channel.SegmentFrom(c.origin.options.Core.Oldest(stored.Channel))
 	if keeps := cluster.LongestRetention(ch); keeps > 0 && s.newest != nil && s.newest.Version >= outcome.Recorded {
 		kept := ch.Segment.Into(keeps) - q.output.DelayIn(ch) - edgeSlack
-		every = min(every, max(1, kept-usual)) // so that the first Period's start is kept too
-		oldest = max(oldest, ch.HeldBackTo(to-kept))
+		w.breakEvery = max(1, kept-usual) // so that the first Period's start is kept too
+		w.every = min(w.every, w.breakEvery)
+		w.oldest = max(w.oldest, ch.HeldBackTo(to-kept))
 	}
-	if oldest > ch.First && q.kind.isPlaylist() && s.listed() && s.newest.PairsTags() {
-		from = max(from, min(oldest+ch.LeadIn(), to-usual))
+	if w.oldest > ch.First && q.kind.isPlaylist() && s.listed() && s.newest.PairsTags() {
+		unlisted := ch.LeadIn()
+		if q.output.Split && s.newest.Accounted() {
+			unlisted = max(unlisted, manifest.LookBack)
+		}
+		w.from = max(w.from, min(w.oldest+unlisted, w.latest))
 	}
 	if q.output.Split && q.kind.isPlaylist() {
-		readFrom := max(ch.First, from-manifest.LookBack)
+		w.readFrom = max(ch.First, w.from-manifest.LookBack)
 		if length == usual && s.delay == 0 { // it reads only the live window, so as never to wait for older slots after a pause
-			readFrom = first(s.Rows)
-			from = max(from, readFrom, to-usual+manifest.LookBack)
+			w.readFrom = first(s.Rows)
+			w.from = max(w.from, w.readFrom, w.latest+manifest.LookBack)
 		}
-		return reach{from, readFrom, every, oldest}
+		return w
 	}
-	if readFrom := max(ch.First, from-from%every); readFrom >= oldest {
-		return reach{from, readFrom, every, oldest}
+	if w.readFrom = max(ch.First, w.from-w.from%w.every); w.readFrom >= w.oldest {
+		return w
 	}
-	nextPeriod := (oldest + every - 1) / every * every
-	from = max(from, min(nextPeriod, to-usual))
-	return reach{from, min(from, max(oldest, from-from%every)), every, oldest}
+	nextPeriod := (w.oldest + w.every - 1) / w.every * w.every
+	w.from = max(w.from, min(nextPeriod, w.latest))
+	w.readFrom = min(w.from, max(w.oldest, w.from-w.from%w.every))
+	return w
 }

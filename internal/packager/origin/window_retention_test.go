@@ -93,3 +93,16 @@ func TestAWindowKeepsItsLengthWhileAnythingKeepsItsSegments(t *testing.T) {
 		})
 	}
 }
+
+func TestAPausedWindowKeepsItsFirstPeriodAsRetentionOvertakesIt(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.alike = true
+		r.openGate()
+		r.edge += 100 - r.edge%150
+		r.addOutputKeptFor(config.Output{Window: time.Minute}, time.Hour)
+		for r.expired = r.edge - 120; r.expired < r.edge-window; r.expired += 10 {
+			r.publish(0, lease)
+			r.get(uk(mpd)).has(fmt.Sprintf(`<Period id="%d"`, r.edge-100))
+		}
+	})
+}

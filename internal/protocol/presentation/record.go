@@ -43,6 +43,9 @@ type Record struct {
 // Corrected is false for slots that 1de96a6f may have published. They keep the bytes and the manifests that it gave them.
 func (r *Record) Corrected() bool { return r.Version >= outcome.Corrected }
 
+// Accounted is false for slots that 9b6c3242 may have published. They keep the manifests and the cuts that it gave them.
+func (r *Record) Accounted() bool { return r.Version >= outcome.Accounted }
+
 // PairsTags reports whether a segment's CUE tags follow from the segment before too. c35a30af went by each segment alone.
 func (r *Record) PairsTags() bool { return r.Version >= outcome.Recorded }
 
