@@ -24,7 +24,7 @@ func TestAMatchWhoseStoresAreGoneIsListedFromTheArchives(t *testing.T) {
 		r.RecordedEnd(cfg, 120)
 	}
 	for _, cfg := range r.Unlisted() {
-		r.Restore(cfg, []outcome.Row{{From: 100, To: 120, Tracks: make([]outcome.Choice, 1)}}, nil)
+		r.Restore(cfg, []outcome.Row{{From: 100, To: 120, Tracks: make([]outcome.Choice, 1)}}, nil, outcome.Bookmark{})
 	}
 	r.Flush(now)
 	if v := r.view; v.Edge != 119 || v.Channel.End != 120 || v.FreshUntil < now.Mono || r.LowWatermark(&match) != match.First {

@@ -287,3 +287,17 @@ func TestAnOpenSegmentKeepsItsTagIfABreakEndsInItsJoinedSlot(t *testing.T) {
 		t.Errorf("the whole segment has %s", whole)
 	}
 }
+
+func TestTheTargetDurationCoversTwoSlots(t *testing.T) {
+	for segment, want := range map[timeline.Ratio][2]int{
+		timeline.NewRatio(2, 1): {4, 4}, timeline.NewRatio(12, 5): {4, 5}, timeline.NewRatio(32, 25): {2, 3}, timeline.NewRatio(48, 25): {4, 4},
+	} {
+		l := history{channel(segment, timeline.NewRatio(50, 1), timeline.Ratio{}), make([]int, 3)}.whole(Recording)
+		l.Split = true
+		for i, version := range []outcome.Version{outcome.Recorded, outcome.Accounted} {
+			if playlist := string(Media(inVersion(l, version, 0), 0, false)); !strings.Contains(playlist, fmt.Sprintf("TARGETDURATION:%d\n", want[i])) {
+				t.Errorf("with segments of %v s in version %d, the target is not %d:\n%s", segment, version, want[i], playlist)
+			}
+		}
+	}
+}

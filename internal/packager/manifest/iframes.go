@@ -1,10 +1,5 @@
 package manifest
 
-import (
-	"bytes"
-	"slices"
-)
-
 // IFrameFolder is the folder, inside a video track's, of its I-frame playlist. It is laid out as the
 // track's own is, but each segment in it holds only its first picture.
 const IFrameFolder = "iframe/"
@@ -13,8 +8,7 @@ const IFrameFolder = "iframe/"
 // IFrameFolder, so the two always agree on slots, dates, gaps and init segments.
 func IFrames(l Listing, track int, skip bool) []byte {
 	l.Parts, l.iFrames = nil, true
-	playlist := Media(l, track, skip)
-	return slices.Insert(playlist, bytes.Index(playlist, []byte("#EXT-X-MEDIA-SEQUENCE")), []byte("#EXT-X-I-FRAMES-ONLY\n")...)
+	return Media(l, track, skip)
 }
 
 // iFrameStreams names the I-frame playlists of one pathway.

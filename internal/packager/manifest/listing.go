@@ -82,6 +82,14 @@ func BackupsOf(c *config.Cluster) []string {
 func (l *Listing) from() timeline.Slot { return l.Rows[0].From }
 func (l *Listing) to() timeline.Slot   { return l.Rows[len(l.Rows)-1].To }
 
+// target returns the playlists' target duration. 9b6c3242 doubled the rounded one on an output that splits, which may be too short.
+func (l *Listing) target() int64 {
+	if l.Split && !l.record(l.Rows[len(l.Rows)-1]).Accounted() {
+		return 2 * l.Channel.TargetDuration()
+	}
+	return l.TargetDuration(l.Channel)
+}
+
 // finished reports whether the manifest will never change again.
 func (l *Listing) finished() bool { return l.Ended || l.Form == Recording }
 

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"cmp"
+	"sort"
 	"time"
 
 	"lockstep/internal/media/timeline"
@@ -21,129 +22,186 @@ const skipTargets = 6
 // A change of init segment is a new EXT-X-MAP with no EXT-X-DISCONTINUITY. Timestamps run on, and the
 // count of discontinuities would depend on slots that a pause has left undecided.
 func Media(l Listing, track int, skip bool) []byte {
+	w := newMediaWriter(l, track, skip)
+	w.b = make([]byte, 0, 320+96*(w.l.to()-w.listFrom)+l.Parts.room())
+	w.head()
+	w.segments(w.listFrom, w.l.to())
+	w.end()
+	return w.b
+}
+
+// mediaWriter writes one media playlist.
+type mediaWriter struct {
+	*text
+	l        *Listing
+	formats  *formats
+	split    *splitter // nil unless the output splits
+	track    int
+	target   int64
+	listFrom timeline.Slot // a delta update skips those before
+	opening  timeline.Slot // the slot that EXT-X-START stands before, or -1
+
+	init   mapping // in force
+	breaks breakTags
+}
+
+func newMediaWriter(l Listing, track int, skip bool) *mediaWriter {
+	w := &mediaWriter{text: new(text), l: &l, track: track, opening: -1}
+	if l.Split && !l.iFrames {
+		w.split = l.splitter()
+	}
 	// Players place a live playlist by its dates, so a new track's starts with its first slot. They take
 	// the playlists of the other forms to start together.
-	var split *splitter
-	if l.Split && !l.iFrames {
-		split = l.splitter()
-	}
 	mayBeNew := l.Form == Live && !l.outlasts(track)
 	for mayBeNew && len(l.Rows) > 1 && l.Rows[0].Tracks[track].IsAbsent() {
 		l.Before, l.Rows = new(l.Rows[0].Cues()), l.Rows[1:]
 	}
-	if l.blackOut(); split != nil {
-		l.Rows = split.withMisfitsLost(l.Rows)
+	if l.blackOut(); w.split != nil {
+		l.Rows = w.split.withMisfitsLost(l.Rows)
 	}
-	ch := l.Channel
-	g := &ch.Tracks[track].Grid
-	target := l.TargetDuration(ch)
-	listFrom := l.from()
-	if skip && !l.finished() {
+	w.formats, w.target, w.listFrom = l.formats(), l.target(), l.from()
+	if g := &l.Channel.Tracks[track].Grid; skip && !l.finished() {
 		// Slots below the one that holds this frame end more than skipTargets before the last.
-		boundary := g.FirstFrame(l.to()) - 1 - skipTargets*target*g.Timescale/g.FrameTicks
-		listFrom = max(listFrom, g.SlotOf(boundary))
+		boundary := g.FirstFrame(l.to()) - 1 - skipTargets*w.target*g.Timescale/g.FrameTicks
+		w.listFrom = max(w.listFrom, g.SlotOf(boundary))
 	}
-
-	t := newText(320 + 96*(l.to()-listFrom) + l.Parts.room())
-	formats, init := l.formats(), l.initAt(track, listFrom)
-	if split.isCut(track, listFrom) {
-		own, _, _ := split.cutOpening(track, listFrom)
-		init = cmp.Or(own, init)
+	if opening, steer := l.openingSlot(); steer {
+		w.opening = opening
 	}
-	t.mediaHeader(&l, target, listFrom, init)
-	breaks := breakTags{text: t, Breaks: l.Breaks}
+	w.breaks = breakTags{text: w.text, Breaks: l.Breaks}
 	if l.Before != nil {
-		breaks.before, breaks.follows = cue.Unpack(*l.Before), true
+		w.breaks.before, w.breaks.follows = cue.Unpack(*l.Before), true
 	}
-	// begin writes all of segment n that can be listed before it is whole.
-	begin := func(n timeline.Slot, row outcome.Row) {
-		row.From = n
-		var own mapping
-		var starts time.Duration
-		var delay int64
-		if split.isCut(track, n) {
-			own, starts, delay = split.cutOpening(track, n)
-		} else {
-			own, starts, delay = l.mapOf(track, row), g.FrameTime(g.FirstFrame(n)), formats.dateDelay(track, l.opening(row))
-		}
-		if own.file != "" && !own.equal(init) {
-			init = own
-			t.initMap(&l, init)
-		}
-		t.segmentDate(ch, g, starts, delay)
-		if split != nil {
-			breaks.cutRanges(split, n)
-			breaks.openingMarkers(split, track, n)
-		}
-		switch {
-		case l.Parts != nil && split.isCut(track, n):
-			t.cutParts(split, &breaks, track, n, target)
-		case len(l.Parts.of(n)) > 0:
-			t.parts(formats, &breaks, track, n, target, l.expectedInit(track, row))
-		case split == nil:
-			breaks.ranges(ch, row, n, n+1)
-		}
+	return w
+}
+
+// head writes all that comes before the first listed segment. A delta update keeps the date ranges of those that it skips.
+func (w *mediaWriter) head() {
+	l := w.l
+	w.init = l.initAt(w.track, w.listFrom)
+	if w.split.isCut(w.track, w.listFrom) {
+		own, _, _ := w.split.cutOpening(w.track, w.listFrom)
+		w.init = cmp.Or(own, w.init)
 	}
-	// flag marks slot n if it shows the slate for a gap.
-	flag := func(n timeline.Slot, row outcome.Row) {
-		if ch.SlateIn(row) || split.showsSlate(n) {
-			t.slateRange(ch, row, n)
-		}
-	}
-	opening, steer := l.openingSlot()
+	w.mediaHeader(l, w.target, w.listFrom, w.init)
 	for _, row := range l.Rows {
-		from, flagged := max(row.From, listFrom), (ch.SlateIn(row) || split != nil) && row.HasGap() && !row.Has(outcome.Hidden)
-		for n := row.From; flagged && n < min(row.To, listFrom); n++ {
-			flag(n, row) // a delta update keeps date ranges
+		if row.From >= w.listFrom {
+			break
 		}
-		t.noSubtitlesRanges(&l, track, row, row.From, min(row.To, listFrom))
-		breaks.skipped(&l, row, listFrom)
+		to := min(row.To, w.listFrom)
+		for n := row.From; n < to && w.mayFlag(row); n++ {
+			w.flag(n, row)
+		}
+		w.noSubtitlesRanges(l, w.track, row, row.From, to)
+		w.breaks.skipped(l, row, w.listFrom)
+	}
+}
+
+// rowsOf returns the listed rows that have any of the slots [from, to).
+func (w *mediaWriter) rowsOf(from, to timeline.Slot) []outcome.Row {
+	rows := w.l.Rows
+	rows = rows[sort.Search(len(rows), func(i int) bool { return rows[i].To > from }):]
+	return rows[:sort.Search(len(rows), func(i int) bool { return rows[i].From >= to })]
+}
+
+// segments lists those of the slots [from, to).
+func (w *mediaWriter) segments(from, to timeline.Slot) {
+	l, ch, track, split := w.l, w.l.Channel, w.track, w.split
+	for _, row := range w.rowsOf(from, to) {
+		flagged := w.mayFlag(row)
 		folder, own := initOf(ch, track, row)
-		for n := from; n < row.To; n++ {
-			if steer && n == max(opening, listFrom) {
-				t.startAt(ch, opening-l.from())
+		for n := max(row.From, from); n < min(row.To, to); n++ {
+			if w.opening >= 0 && n == max(w.opening, w.listFrom) {
+				w.startAt(ch, w.opening-l.from())
 			}
 			if flagged && !ch.OfParts {
-				flag(n, row)
+				w.flag(n, row)
 			}
-			begin(n, row)
+			w.begin(n, row)
 			if flagged && ch.OfParts { // its first parts were listed before any was known to be lost
-				flag(n, row)
+				w.flag(n, row)
 			}
-			t.noSubtitlesRanges(&l, track, row, n, n+1)
+			w.noSubtitlesRanges(l, track, row, n, n+1)
 			if split != nil {
-				breaks.laterMarkers(split, track, n)
+				w.breaks.laterMarkers(split, track, n)
 			} else {
-				breaks.markers(&l, row, n)
+				w.breaks.markers(l, row, n)
 			}
 			switch gone := l.Takedowns.Touch(ch, n, n+1); {
 			case split.isCut(track, n), split.needsParameterSets(track, n):
-				t.cutSegment(split, track, n)
+				w.cutSegment(split, track, n)
 			case ch.Tracks[track].Kind == config.Text:
-				t.textSegment(&ch.Tracks[track], n, row.Tracks[track], gone)
+				w.textSegment(&ch.Tracks[track], n, row.Tracks[track], gone)
 			default:
-				t.segment(g, n, folder, own == "" || gone)
+				w.segment(&ch.Tracks[track].Grid, n, folder, own == "" || gone)
 			}
 		}
 	}
+}
+
+// begin writes all of segment n that can be listed before it is whole.
+func (w *mediaWriter) begin(n timeline.Slot, row outcome.Row) {
+	l, track, split, g := w.l, w.track, w.split, &w.l.Channel.Tracks[w.track].Grid
+	row.From = n
+	var own mapping
+	var starts time.Duration
+	var delay int64
+	if split.isCut(track, n) {
+		own, starts, delay = split.cutOpening(track, n)
+	} else {
+		own, starts, delay = l.mapOf(track, row), g.FrameTime(g.FirstFrame(n)), w.formats.dateDelay(track, l.opening(row))
+	}
+	if own.file != "" && !own.equal(w.init) {
+		w.init = own
+		w.initMap(l, own)
+	}
+	w.segmentDate(l.Channel, g, starts, delay)
+	if split != nil {
+		w.breaks.cutRanges(split, n)
+		w.breaks.openingMarkers(split, track, n)
+	}
+	switch {
+	case l.Parts != nil && split.isCut(track, n):
+		w.cutParts(split, &w.breaks, track, n, w.target)
+	case len(l.Parts.of(n)) > 0:
+		w.parts(w.formats, &w.breaks, track, n, w.target, l.expectedInit(track, row))
+	case split == nil:
+		w.breaks.ranges(l.Channel, row, n, n+1)
+	}
+}
+
+// mayFlag reports whether a row has a gap for which the slate may stand in.
+func (w *mediaWriter) mayFlag(row outcome.Row) bool {
+	return (w.l.Channel.SlateIn(row) || w.split != nil) && row.HasGap() && !row.Has(outcome.Hidden)
+}
+
+// flag marks slot n of such a row if it shows the slate.
+func (w *mediaWriter) flag(n timeline.Slot, row outcome.Row) {
+	if w.l.Channel.SlateIn(row) || w.split.showsSlate(n) {
+		w.slateRange(w.l.Channel, row, n)
+	}
+}
+
+// end writes all that follows the last slot's segment.
+func (w *mediaWriter) end() {
+	l, track, split := w.l, w.track, w.split
 	next := outcome.Row{From: l.to()}
 	if l.finished() && split.startsEarly(track, next.From) || split.startsEarly(track, next.From+1) { // a last tail, or a splice among the newest parts
-		begin(next.From, next)
-		breaks.laterMarkers(split, track, next.From)
-		t.cutSegment(split, track, next.From)
+		w.begin(next.From, next)
+		w.breaks.laterMarkers(split, track, next.From)
+		w.cutSegment(split, track, next.From)
 		next.From++
 	}
 	switch {
 	case l.finished():
-		t.raw("#EXT-X-ENDLIST\n")
+		w.raw("#EXT-X-ENDLIST\n")
 	case l.Parts != nil:
 		if len(l.Parts.of(next.From)) > 0 || split.startsEarly(track, next.From) {
-			begin(next.From, next)
+			w.begin(next.From, next)
 		}
-		t.outlook(&l, split, track)
+		w.outlook(l, split, track)
 	}
-	breaks.announce(&l)
-	return t.b
+	w.breaks.announce(l)
 }
 
 func (t *text) mediaHeader(l *Listing, target int64, listFrom timeline.Slot, init mapping) {
@@ -178,6 +236,9 @@ func (t *text) sequence(l *Listing) *text {
 		t.raw("#EXT-X-PLAYLIST-TYPE:EVENT\n")
 	case Recording:
 		t.raw("#EXT-X-PLAYLIST-TYPE:VOD\n")
+	}
+	if l.iFrames {
+		t.raw("#EXT-X-I-FRAMES-ONLY\n")
 	}
 	return t.raw("#EXT-X-MEDIA-SEQUENCE:").number(l.from()).raw("\n")
 }

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"lockstep/internal/base/weighted"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/presentation"
 )
@@ -49,4 +50,10 @@ func (l *Listing) record(row outcome.Row) *presentation.Record {
 		return noRecord
 	}
 	return DecodedRecord(name.Digest, l.Inits[name])
+}
+
+// RecordAt is record for slot n, which the listing must have.
+func (l *Listing) RecordAt(n timeline.Slot) *presentation.Record {
+	row, _ := rowIn(l.Rows, n)
+	return l.record(row)
 }

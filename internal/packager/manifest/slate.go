@@ -5,7 +5,6 @@ import (
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
-	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
@@ -60,12 +59,6 @@ func slateModel(ch *config.Channel, gap outcome.Choice) outcome.Digest {
 func SlateLike(ch *config.Channel, track int, init []byte) slate.Track {
 	like, _ := cmaf.ParseInit(init) // stores name only those that parse
 	return presentation.Slate(&ch.Tracks[track], like)
-}
-
-// SlatePicture returns the operator's picture for slates in slot n, which the listing must have.
-func (l Listing) SlatePicture(n timeline.Slot) slate.Picture {
-	row, _ := rowIn(l.Rows, n)
-	return l.record(row).SlatePicture
 }
 
 // SlateIn returns a track's slate in the numbered format that an older gap has, if it has one.

@@ -21,7 +21,7 @@ func (l *Listing) startSlot() (n timeline.Slot, steer bool) {
 	if l.Form != Live || len(l.Rows) == 0 || l.Ended || ch.SlateIn(l.Rows[0]) && ch.SlateIn(l.Rows[len(l.Rows)-1]) {
 		return 0, false
 	}
-	target := time.Duration(l.TargetDuration(ch)) * time.Second
+	target := time.Duration(l.target()) * time.Second
 	usual := ch.SlotAt(ch.Start(l.to()).Add(-holdBackTargets * target))
 	if !l.lost(usual-1) && !l.lost(usual) && !l.lost(usual+1) {
 		// At a gap Shaka tries each backup in turn, which takes a slot more of buffer. Near the

@@ -75,7 +75,7 @@ func Thumbnails(l Listing, track int) []byte {
 	ch := l.Channel
 	t := newText(320 + 160*(l.to()-l.from()))
 	t.playlistHeader(&l, 7)
-	t.raw("#EXT-X-TARGETDURATION:").number(l.TargetDuration(ch)).raw("\n")
+	t.raw("#EXT-X-TARGETDURATION:").number(l.target()).raw("\n")
 	if l.Parts != nil {
 		t.raw("#EXT-X-SERVER-CONTROL:").partControl(l.Parts).raw("\n")
 	}

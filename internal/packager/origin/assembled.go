@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
@@ -12,11 +13,11 @@ import (
 
 // assembled answers for a segment of parts in which some may be stand-ins: one of subtitles, or one with the slate. It joins
 // the answers for the parts, so a player that takes the segment gets what one that took its parts did.
-func (c *channel) assembled(s *state, q request, later web.Replier) web.Response {
+func (c *channel) assembled(s *state, q request, live bool, later web.Replier) web.Response {
 	ref := segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}
 	track := &s.Channel.Tracks[q.track]
 	r := recipe{channel: s.Channel, kind: segment, track: q.track, from: q.slot, slate: true, visibility: q.visibility}
-	return c.made(r, later, func(ctx context.Context) (body, error) {
+	return c.made(c.origin.past.forMedia(live), r, later, func(ctx context.Context) (body, error) {
 		return c.assemble(ctx, s.parts, q)
 	}, func(b *body) web.Response {
 		switch {
@@ -25,7 +26,7 @@ func (c *channel) assembled(s *state, q request, later web.Replier) web.Response
 		case b.bytes == nil:
 			return noGap
 		}
-		return slateResponse(track, b)
+		return ranked(slateResponse(track, b), live)
 	})
 }
 
@@ -38,7 +39,8 @@ func (c *channel) assemble(ctx context.Context, parts *state, whole request) (bo
 	}
 	var asked []request
 	anySlate := false
-	for i, choice := range column(nil, rows, int(whole.track)) {
+	choices := column(nil, rows, int(whole.track))
+	for i, choice := range choices {
 		q := request{output: whole.output, kind: segment, track: whole.track, slot: from + int64(i), visibility: whole.visibility, inParts: true}
 		if whole.visibility == hidden || choice.IsGap() && !isText {
 			q.standIn, anySlate = slate, true
@@ -48,7 +50,19 @@ func (c *channel) assemble(ctx context.Context, parts *state, whole request) (bo
 	if !anySlate && !isText {
 		return body{}, nil
 	}
-	var joined []byte
+	if isText { // a cut of subtitles waits for this, and they are small
+		return c.joinAnswers(parts, asked)
+	}
+	var b body
+	err = laneOf(ctx).media.take(ctx, bytesOf(choices...), func() (err error) {
+		b, err = c.joinAnswers(parts, asked)
+		return err
+	})
+	return b, err
+}
+
+func (c *channel) joinAnswers(parts *state, asked []request) (body, error) {
+	var bodies [][]byte
 	passing := false
 	for _, q := range asked {
 		answer := make(awaited, 1)
@@ -57,9 +71,9 @@ func (c *channel) assemble(ctx context.Context, parts *state, whole request) (bo
 		if part.Status != http.StatusOK {
 			return body{}, errors.New(string(part.Body))
 		}
-		joined, passing = append(joined, part.Body...), passing || part.CacheControl != forever
+		bodies, passing = append(bodies, part.Body), passing || part.CacheControl != forever
 	}
-	b := newBody(joined)
+	b := newBody(slices.Concat(bodies...))
 	b.passing = passing
 	return b, nil
 }

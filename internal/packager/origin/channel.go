@@ -44,7 +44,7 @@ type channel struct {
 	due          atomic.Int64 // when to review the waiters without news, by timeline.Mono; 0 if there are none
 	reviewQueued atomic.Bool
 	expiry       expiry
-	thumbnails   *jobs
+	thumbnails   map[*lane]*jobs
 
 	mu      sync.Mutex
 	waiters []waiter

@@ -82,7 +82,7 @@ func (c *channel) keyFile(s *state, asked *keyRequest, later web.Replier) web.Re
 		return answer
 	}
 	check := func(ctx context.Context) (body, error) { return body{}, c.checkRecorded(ctx, s, source) }
-	return c.made(recipe{channel: s.Channel, wrapping: source.ID()}, later, check, func(*body) web.Response { return answer })
+	return c.made(c.origin.past.live, recipe{channel: s.Channel, wrapping: source.ID()}, later, check, func(*body) web.Response { return answer })
 }
 
 // wrappingKey returns this host's, or nil if it has none or the newest slot's keys were made with another.

@@ -2,14 +2,9 @@ package origin
 
 import (
 	"context"
-	"errors"
-	"net/http"
 	"slices"
 
-	"lockstep/internal/media/cenc"
-	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
@@ -50,27 +45,33 @@ func (q *request) firstSlot(ch *config.Channel) timeline.Slot {
 	return first
 }
 
-// wholeSegment is the body of a name that stands for just a slot's usual segment.
-var wholeSegment = body{empty: true}
-
-// cutSegment is mediaSegment for such a name.
+// cutSegment is mediaSegment for such a name. It finds what the name stands for, and then makes that.
 func (c *channel) cutSegment(s *state, q request, live bool, later web.Replier) web.Response {
-	name, track := *q.cut, &s.Channel.Tracks[q.track]
+	name, track, in := *q.cut, &s.Channel.Tracks[q.track], c.origin.past.forMedia(live)
 	q.cut = nil
 	if live && name == (manifest.CutName{From: track.Grid.Name(q.slot)}) && s.isPlain(&q) {
 		return c.mediaSegment(s, &q, later)
 	}
-	r := recipe{channel: s.Channel, kind: segment, track: q.track, cut: name, to: q.slot + 1, checksFor: q.output} // to tells the name 0 from onceChecked's recipe
-	return c.made(r, later, func(ctx context.Context) (body, error) { return c.makeCut(ctx, s, &q, name) }, func(b *body) web.Response {
-		switch whole := q; {
-		case b.empty:
-			return c.mediaSegment(s, &whole, later)
-		case b.bytes == nil:
-			return noName
-		case track.Kind == config.Text:
+	respond := func(b *body) web.Response {
+		if track.Kind == config.Text {
 			return textResponse(segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}, &segments.Segment{Bytes: b.bytes}, q.asTextFile)
 		}
-		return mediaResponse(track, *b)
+		return ranked(mediaResponse(track, *b), live)
+	}
+	r := recipe{channel: s.Channel, kind: segment, track: q.track, cut: name, to: q.slot + 1, checksFor: q.output} // to tells the name 0 from onceChecked's recipe
+	return c.made(in, r, later, func(ctx context.Context) (body, error) {
+		plan, err := c.planCut(ctx, s, &q, name)
+		return body{plan: plan, passing: plan == nil}, err
+	}, func(b *body) web.Response {
+		plan, whole := b.plan, q
+		switch {
+		case plan == nil:
+			return noName
+		case plan.IsWhole:
+			return c.mediaSegment(s, &whole, later)
+		}
+		r := recipe{channel: s.Channel, kind: segment, track: q.track, cutMedia: plan.name, checksFor: q.output}
+		return c.made(in, r, later, func(ctx context.Context) (body, error) { return c.makeCut(ctx, s, q.track, plan) }, respond)
 	})
 }
 
@@ -80,8 +81,8 @@ func (s *state) isPlain(q *request) bool {
 	return row.Cues().IsZero() && !row.HasGap() && (!s.Channel.External || s.lateness(q) == 0)
 }
 
-// makeCut returns no bytes for a name that no manifest lists.
-func (c *channel) makeCut(ctx context.Context, s *state, q *request, name manifest.CutName) (b body, err error) {
+// planCut returns nil for a name that no manifest lists.
+func (c *channel) planCut(ctx context.Context, s *state, q *request, name manifest.CutName) (_ *cutPlan, err error) {
 	ch, track := s.Channel, &s.Channel.Tracks[q.track]
 	first, _ := name.Slots(&track.Grid)
 	l := s.listing(q)
@@ -93,48 +94,16 @@ func (c *channel) makeCut(ctx context.Context, s *state, q *request, name manife
 		l.Inits, err = c.initsOf(ctx, s, slices.Concat(l.Earlier, l.Rows))
 	}
 	if err != nil {
-		return b, err
+		return nil, err
 	}
 	cutting, listed := l.Cutting(int(q.track), name)
 	if listed && name.To != 0 && cutting.CrossesKeys {
 		listed, err = c.mayShareKey(ctx, s, q, name)
 	}
-	switch {
-	case err != nil:
-		return b, err
-	case !listed:
-		return body{passing: true}, nil
-	case cutting.IsWhole:
-		return wholeSegment, nil
-	case track.Kind == config.Text:
-		return c.cutText(s, q, first, cutting)
+	if !listed || err != nil {
+		return nil, err
 	}
-	var key cenc.Key
-	if ch.Encrypts(int(q.track)) {
-		key, err = c.contentKey(ctx, s, int(q.track), cutting.Record)
-	}
-	joined := cmaf.AppendSegmentType(nil)
-	if slices.ContainsFunc(cutting.Choices, outcome.Choice.IsGap) {
-		joined = cmaf.AppendSegmentType(nil, "slat")
-	}
-	for n := first; n <= q.slot && err == nil; n++ {
-		var media, init []byte
-		if choice := cutting.Choices[n-first]; choice.IsGap() {
-			slate := manifest.SlateLike(ch, int(q.track), l.Inits[outcome.InitName{Track: int(q.track), Digest: cutting.Format}])
-			media, init = slate.Showing(l.SlatePicture(n)).Segment(n), slate.Init()
-		} else {
-			init = l.Inits.Of(int(q.track), choice.Value)
-			media, err = c.clearSegment(s, q.track, n)
-		}
-		if err == nil {
-			media, err = cutMedia(media, init, cutting, name.HasLike)
-		}
-		if err == nil && ch.Encrypts(int(q.track)) {
-			media, err = cenc.Order{EntriesFirst: true}.Segment(media, init, key)
-		}
-		joined = append(joined, media...)
-	}
-	return newBody(joined), err
+	return newCutPlan(&l, int(q.track), name, cutting), nil
 }
 
 // mayShareKey reports whether a playlist lists a name that crosses keys. It reads no further back than it must, since the slots
@@ -150,44 +119,4 @@ func (c *channel) mayShareKey(ctx context.Context, s *state, q *request, name ma
 		may = err == nil && l.Joins(int(q.track), n, name.From)
 	}
 	return may, err
-}
-
-// cutMedia cuts pictures or sound out of one slot's. Pictures that may follow those of another init segment get their own's parameter sets.
-func cutMedia(whole, init []byte, cutting manifest.Cutting, mayFollow bool) ([]byte, error) {
-	parsed, err := cmaf.ParseInit(init)
-	if err != nil {
-		return nil, err
-	}
-	media, err := cmaf.AppendCut(nil, whole, parsed, cutting.From, cutting.To)
-	if err != nil || !mayFollow || parsed.Kind != cmaf.Video {
-		return media, err
-	}
-	return cmaf.SelfDescribing(media, parsed)
-}
-
-func (c *channel) cutText(s *state, q *request, first timeline.Slot, cutting manifest.Cutting) (_ body, err error) {
-	subtitles := manifest.Subtitles(&s.Channel.Tracks[q.track])
-	var slots []byte
-	for n := first; n <= q.slot; n++ {
-		whole := subtitles.Segment(n, nil)
-		if choice := cutting.Choices[n-first]; !choice.Marks.Has(outcome.Hidden | outcome.Absent) {
-			if whole, err = c.clearSegment(s, q.track, n); err != nil {
-				return body{}, err
-			}
-		}
-		slots = append(slots, whole...)
-	}
-	cut, err := subtitles.Cut(first, slots, cutting.From, cutting.To)
-	return newBody(cut), err
-}
-
-// clearSegment returns a slot's as it was recorded. It blocks.
-func (c *channel) clearSegment(s *state, track int32, n timeline.Slot) ([]byte, error) {
-	q, answer := request{output: c.origin.Recordings().output, kind: segment, track: track, slot: n}, make(awaited, 1)
-	reply(answer, c.mediaSegment(s, &q, answer))
-	whole := <-answer
-	if whole.Status != http.StatusOK {
-		return nil, errors.New(string(whole.Body))
-	}
-	return whole.Body, nil
 }

@@ -23,8 +23,9 @@ import (
 type body struct {
 	bytes   []byte
 	etag    string
-	passing bool // it may be otherwise soon, and is not kept
-	empty   bool // the output's filter leaves nothing to play, so there are no bytes
+	passing bool     // it may be otherwise soon, and is not kept
+	empty   bool     // the output's filter leaves nothing to play, so there are no bytes
+	plan    *cutPlan // in place of bytes: what a name in manifest.CutFolder stands for
 }
 
 // document is one live manifest for one slot. Each encoding is made when it is first asked for.

@@ -148,15 +148,21 @@ func (c *channel) slateBody(ctx context.Context, s *state, track int, slate slat
 		coded, err = c.namedInit(ctx, s, record)
 		slate = slate.Showing(manifest.DecodedRecord(record.Digest, coded).SlatePicture)
 	}
-	if err != nil || !s.Channel.Encrypts(track) {
-		return newBody(slate.Segment(n)), err
+	var key cenc.Key
+	if err == nil && s.Channel.Encrypts(track) {
+		key, err = c.contentKey(ctx, s, track, record)
 	}
-	key, err := c.contentKey(ctx, s, track, record)
 	if err != nil {
 		return body{}, err
 	}
-	encrypted, err := cenc.Segment(slate.Segment(n), slate.Init(), key)
-	return newBody(encrypted), err
+	var media []byte
+	err = laneOf(ctx).processors.take(ctx, 1, func() (err error) {
+		if media = slate.Segment(n); s.Channel.Encrypts(track) {
+			media, err = cenc.Segment(media, slate.Init(), key)
+		}
+		return err
+	})
+	return newBody(media), err
 }
 
 // encryptedInit is initSegment for a track that is encrypted. It asks for the clear init segment, and puts the answer under
@@ -192,7 +198,7 @@ func (l *labeller) from(clear web.Response) web.Response {
 	}
 	if l.label == nil {
 		r := recipe{channel: l.state.Channel, kind: initSegment, track: int32(l.track), query: clear.ETag}
-		return l.channel.made(r, l.viewer, func(ctx context.Context) (body, error) { return l.underFirstKey(ctx, clear.Body) }, respond)
+		return l.channel.made(l.channel.origin.past.live, r, l.viewer, func(ctx context.Context) (body, error) { return l.underFirstKey(ctx, clear.Body) }, respond)
 	}
 	init, err := cenc.Init(clear.Body, *l.label) // not kept, since anyone can make up labels
 	if err != nil {

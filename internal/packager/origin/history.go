@@ -24,20 +24,17 @@ const (
 	// What a folded row weighs: itself, with room to append, and each track's choice.
 	rowBytes, choiceBytes = 80, 88
 
-	// Rows are read readSlots at a time and folded, by at most archiveReaders from the region's archive and as many from others.
-	readSlots      = 1024
-	archiveReaders = 32
+	// Rows are read readSlots at a time, and folded.
+	readSlots = 1024
 )
 
 // history keeps one stretch of consecutive rows for each channel that viewers are rewinding. All
 // the tracks and starts of a match share it, so the archive is read once, and only for the range that
 // was asked for. The rows are folded: a stretch weighs by its gaps, and not by its length.
 type history struct {
-	mu         *sync.Mutex // orders the changes to stretches, which replace a slice and never alter one
-	stretches  *weighted.LRU[ladder, []outcome.Row]
-	readers    turns
-	farReaders turns // for what the region's own archive lacks, which may wait long for other regions
-	reads      *singleflight.Group
+	mu        *sync.Mutex // orders the changes to stretches, which replace a slice and never alter one
+	stretches *weighted.LRU[ladder, []outcome.Row]
+	reads     *singleflight.Group
 }
 
 // ladder names a channel's rows. They grow wider when a track is added.
@@ -61,7 +58,7 @@ func (h history) keptFrom(c *channel, s *state, n timeline.Slot) timeline.Slot {
 }
 
 func newHistory() history {
-	return history{new(sync.Mutex), weighted.New[ladder, []outcome.Row](historyBytes, nil), make(turns, archiveReaders), make(turns, archiveReaders), new(singleflight.Group)}
+	return history{new(sync.Mutex), weighted.New[ladder, []outcome.Row](historyBytes, nil), new(singleflight.Group)}
 }
 
 // rows returns the folded rows of exactly [from, to), which must not be empty.
@@ -85,8 +82,8 @@ func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeli
 	for n := from; n < to; n = end(rows) {
 		more, next := kept(n)
 		if more == nil {
-			// Every track of a range asks at once. They share a read, and a turn if it needs an archive.
-			shared, err, _ := h.reads.Do(fmt.Sprint(c.name, " ", key.tracks, key.era, key.parts, n, next), func() (read any, err error) {
+			// Every track of a range asks at once. Those of one lane share a read, and a turn if it needs an archive.
+			shared, err, _ := h.reads.Do(fmt.Sprintf("%p %p %d %d %d %d %d", laneOf(ctx), c, key.tracks, key.era, key.parts, n, next), func() (read any, err error) {
 				work := func(ctx context.Context) (err error) {
 					piece, _ := kept(n)
 					if piece == nil {
@@ -118,9 +115,9 @@ func (h history) inTurn(ctx context.Context, core Core, ch *config.Channel, n ti
 	if n >= core.LowWatermark(ch) {
 		return work(ctx)
 	}
-	err := h.readers.take(func() error { return work(core.Nearby(ctx)) })
+	err := laneOf(ctx).readers.take(ctx, 1, func() error { return work(core.Nearby(ctx)) })
 	if errors.Is(err, segments.ErrNotNearby) {
-		return h.farReaders.take(func() error { return work(ctx) })
+		return laneOf(ctx).farReaders.take(ctx, 1, func() error { return work(ctx) })
 	}
 	return err
 }

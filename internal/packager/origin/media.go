@@ -54,7 +54,7 @@ func (c *channel) initSegment(s *state, q *request, later web.Replier) web.Respo
 		return initResponse(&ch.Tracks[track], newBody(s.init(q)))
 	}
 	name := outcome.InitName{Track: track, Digest: q.init}
-	return c.made(recipe{channel: ch, kind: initSegment, track: q.track, init: q.init}, later, func(ctx context.Context) (body, error) {
+	return c.made(c.origin.past.rewinds, recipe{channel: ch, kind: initSegment, track: q.track, init: q.init}, later, func(ctx context.Context) (body, error) {
 		init, err := c.core(s).ArchivedInit(ctx, ch, name)
 		return newBody(init), err
 	}, func(b *body) web.Response { return initResponse(&ch.Tracks[track], *b) })
@@ -68,6 +68,11 @@ func initResponse(track *config.Track, b body) web.Response {
 	return mediaResponse(track, b)
 }
 
+// isLive reports whether a read of slot n, which is at or behind the edge, counts as live.
+func (s *state) isLive(n timeline.Slot) bool {
+	return s.listed() && s.Edge-n < min(int64(len(s.Rows)), s.Channel.Slots(liveSlots))
+}
+
 // mediaSegment answers for a slot at or behind the edge.
 func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Response {
 	if q.firstFrame {
@@ -75,8 +80,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	}
 	reader := c.origin.options.Reader
 	ref := segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}
-	age := s.Edge - q.slot
-	live := s.listed() && age < min(int64(len(s.Rows)), s.Channel.Slots(liveSlots))
+	age, live := s.Edge-q.slot, s.isLive(q.slot)
 	onOffer := age < int64(len(s.Rows)) && s.listed() && !s.closed(c.origin.options.Now)
 	if !onOffer && c.isPastRetention(s, q.firstSlot(s.Channel), q.slot+1) {
 		return expired
@@ -85,7 +89,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 		return c.inTurn(s, *q, later)
 	}
 	if q.thumbnail {
-		return c.thumbnail(s, *q, later)
+		return c.thumbnail(s, *q, live, later)
 	}
 	if q.cut != nil && q.cut.HasLike { // it goes by each slot's record
 		return c.cutSegment(s, *q, live, later)
@@ -94,7 +98,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	isText := s.Channel.Tracks[q.track].Kind == config.Text
 	switch {
 	case q.visibility == unchecked:
-		return c.onceChecked(s, *q, later)
+		return c.onceChecked(s, *q, live, later)
 	case q.visibility == filtered:
 		return filteredOut
 	case q.cut != nil && q.visibility == shown:
@@ -111,7 +115,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	case live && q.delay != 0 && q.delay != s.lateness(q):
 		return noName
 	case s.parts != nil && (isText || q.standIn == slate):
-		return c.assembled(s, *q, later)
+		return c.assembled(s, *q, live, later)
 	case q.visibility == hidden && isText:
 		return textResponse(ref, &segments.Segment{}, q.asTextFile)
 	case q.visibility == hidden:
@@ -178,7 +182,9 @@ func (s *state) lateness(q *request) int64 {
 
 // slateInit responds with the init segment of the slates in one format.
 func (c *channel) slateInit(s *state, r recipe, later web.Replier) web.Response {
-	return c.made(r, later, func(ctx context.Context) (body, error) {
+	_, isNumbered := manifest.SlateNamed(r.channel, int(r.track), r.init)
+	live := isNumbered || s.Inits[outcome.InitName{Track: int(r.track), Digest: r.init}] != nil
+	return c.made(c.origin.past.forMedia(live), r, later, func(ctx context.Context) (body, error) {
 		if named, ok := manifest.SlateNamed(r.channel, int(r.track), r.init); ok {
 			return newBody(named.Init()), nil
 		}
@@ -225,7 +231,7 @@ func (c *channel) standIn(s *state, r recipe, later web.Replier) web.Response {
 		return c.slateBody(ctx, s, name.Track, manifest.Slate(ch, name.Track, like), r.from)
 	}
 	r.channel, r.slate = ch, true
-	return c.made(r, later, func(ctx context.Context) (body, error) {
+	return c.made(c.origin.past.forMedia(r.kind == initSegment || s.isLive(r.from)), r, later, func(ctx context.Context) (body, error) {
 		if r.kind == segment && ch.External {
 			named, decided, err := c.decidedSlate(ctx, s, name.Track, r.from, r.visibility)
 			if err != nil {

@@ -7,8 +7,10 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/slate"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -107,5 +109,25 @@ func TestAFloodOfThumbnailsHoldsUpNothingElse(t *testing.T) {
 		}
 		close(r.stuck)
 		r.pass(2 * time.Second)
+	})
+}
+
+// The picture has the frames of one part, and the MPD lists whole segments.
+func TestABreaksSlateShowsThePictureOnAChannelWithParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, must(newChannel().InParts(timeline.NewRatio(1, 1))))
+		r.edge = r.ch.SegmentStart(r.edge) - 1
+		opens := r.edge - 9
+		r.splitAt(opens)
+		own := slate.NewPicture([]slate.Rendition{{Width: 640, Height: 360, Frames: slices.Repeat([]string{"\x00\x00\x00\x05\x65logo"}, 30)}})
+		record := presentation.Record{Blackouts: []config.Blackout{{To: config.Forever}}, Pictures: config.Pictures{SlatePicture: own}, Version: outcome.Newest}
+		r.nameRecord(record.Encode())
+		r.changePictures(func(timeline.Slot) bool { return true }, func(c *outcome.Choice) { c.Names = r.leadNames(0) })
+		r.publish(2, lease)
+		g, n := &r.ch.Joined().Tracks[0].Grid, r.ch.SegmentOf(opens)+1
+		shown := r.samples(uk(fmt.Sprint("/live/news/360p/cut/", n-1, "/", g.Name(n), ".m4s")))
+		if isGrey := func(s cmaf.Sample) bool { return !bytes.HasSuffix(s.Data, []byte("logo")) }; len(shown) != int(g.Frames(n)) || slices.ContainsFunc(shown, isGrey) {
+			t.Errorf("the segment has %d pictures, and not all are the operator's", len(shown))
+		}
 	})
 }

@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,8 @@ type rig struct {
 	leadCues  func(timeline.Slot) outcome.Cues     // likewise; the parts of a segment must have the same
 	tracksAt  func(timeline.Slot) []outcome.Choice // if set, in place of all other settings of outcomes
 	takedowns config.Takedowns
+
+	statedSize uint32 // if set, Rows says so of the first track's segments
 
 	named        outcome.Inits // in the archive, beside each track's first
 	unfedArchive bool
@@ -269,10 +272,14 @@ func (r *rig) Rows(ctx context.Context, _ *config.Channel, from, to timeline.Slo
 		return nil, ctx.Err()
 	}
 	r.rowsRead.Add(to - from)
-	if from >= r.lowWatermark && from >= r.expired {
-		return r.rows(from, to), nil
+	rows := r.rows(from, to)
+	for _, row := range rows {
+		row.Tracks[0].Size = cmp.Or(r.statedSize, row.Tracks[0].Size)
 	}
-	return r.rows(from, to), r.readArchive(ctx, from)
+	if from >= r.lowWatermark && from >= r.expired {
+		return rows, nil
+	}
+	return rows, r.readArchive(ctx, from)
 }
 
 func (r *rig) ArchivedInit(_ context.Context, _ *config.Channel, name outcome.InitName) ([]byte, error) {

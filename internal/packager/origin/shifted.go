@@ -2,139 +2,11 @@ package origin
 
 import (
 	"context"
-	"runtime"
-	"time"
 
-	"lockstep/internal/base/flight"
-	"lockstep/internal/base/weighted"
 	"lockstep/internal/media/timeline"
-	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
 	"lockstep/internal/packager/web"
-	"lockstep/internal/plan/config"
 )
-
-const (
-	madeBytes      = 128 << 20 // of manifests with ?start=, slates and archived init segments
-	madeEntryBytes = 512
-
-	// turnWithin is how long a job waits to read an archive, or to render.
-	turnWithin = 1500 * time.Millisecond
-)
-
-// past makes and keeps what is too slow or too various to belong to a slot's documents. Jobs take
-// turns only for what is scarce: for the archives, so that a slow one holds up no job that does without
-// it, and for the processor, most of which is left to live viewers.
-type past struct {
-	ctx       context.Context
-	made      *weighted.LRU[recipe, product]
-	jobs      *jobs
-	expiries  *flight.Pool[string, struct{}]
-	renderers turns
-	decoders  turns // of thumbnails
-	history   history
-	inits     archivedInits
-}
-
-type jobs = flight.Pool[recipe, body]
-
-func newPast(ctx context.Context) past {
-	return past{
-		ctx:  ctx,
-		made: weighted.New[recipe, product](madeBytes, nil),
-		jobs: flight.NewPool[recipe, body](ctx, flight.Limits{
-			Running: 8192, Jobs: 8192, Callers: 256 << 10, Queued: turnWithin, Timeout: 20 * time.Second,
-		}),
-		expiries:  flight.NewPool[string, struct{}](ctx, expiryLimits),
-		renderers: make(turns, max(1, runtime.GOMAXPROCS(0)/4)),
-		decoders:  make(turns, max(1, runtime.GOMAXPROCS(0)/4)),
-		history:   newHistory(),
-		inits:     newArchivedInits(),
-	}
-}
-
-// turns lets as many work at once as it has room for.
-type turns chan struct{}
-
-// take runs work in its turn, or fails with flight.ErrShed.
-func (t turns) take(work func() error) error {
-	select {
-	case t <- struct{}{}:
-		defer func() { <-t }()
-		return work()
-	case <-time.After(turnWithin):
-		return flight.ErrShed
-	}
-}
-
-// recipe is everything that the bytes of a made body depend on.
-type recipe struct {
-	channel      *config.Channel
-	output       *output // of a manifest
-	backups      *string // the first; a reload makes a new list
-	query        string
-	wrapping     uint64 // names the key that an MPD's licences are made with
-	era          uint64 // see expiry
-	from, to     timeline.Slot
-	until        timeline.Slot // where an Event will stop growing
-	track        int32
-	takedowns    int32 // how many the channel has; none is ever withdrawn
-	firsts       int32 // how many first init segments are known: gaps that name no format are like them
-	init         outcome.Digest
-	cut          manifest.CutName
-	kind         kind
-	form         manifest.Form
-	skip, gzip   bool
-	ended, slate bool
-	finalMPD     bool
-	thumbnail    bool
-	visibility   visibility // of a slate's slot
-	checksFor    *output    // see onceChecked
-}
-
-// product is a made body. A manifest that follows the edge replaces its own version for the slot before.
-type product struct {
-	body
-	from, to timeline.Slot
-}
-
-// serves reports whether it is as new as r asks. Retention can move a window's start while its end stands still.
-func (p *product) serves(r recipe) bool { return p.to > r.to || p.to == r.to && p.from >= r.from }
-
-// made responds with a body that is kept from before or is built once for all who ask.
-func (c *channel) made(r recipe, later web.Replier, build func(context.Context) (body, error), respond func(*body) web.Response) web.Response {
-	p := &c.origin.past
-	key := r
-	if r.form == manifest.Event {
-		key.to = 0
-	} else if r.form == manifest.Live && r.output != nil {
-		key.from, key.to = 0, 0
-	}
-	if kept, ok := p.made.Get(key); ok && kept.serves(r) {
-		return respond(&kept.body)
-	}
-	pool := p.jobs
-	if r.thumbnail && r.kind == segment {
-		pool = c.thumbnails
-	}
-	pool.Do(r, func(ctx context.Context) (body, error) {
-		if kept, ok := p.made.Get(key); ok && kept.serves(r) {
-			return kept.body, nil
-		}
-		b, err := build(ctx)
-		if err == nil && !b.passing {
-			p.made.Put(key, product{b, r.from, r.to}, int64(cap(b.bytes))+madeEntryBytes)
-		}
-		return b, err
-	}, func(b body, err error) {
-		if err != nil {
-			c.origin.fail(later, err)
-		} else {
-			reply(later, respond(&b))
-		}
-	})
-	return web.Later
-}
 
 // shifted answers a request for a manifest with ?start=. A range grows as an Event until all of it is decided.
 func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Response {
@@ -177,7 +49,7 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 				return b, err
 			}
 		}
-		return c.renderInTurn(&q, l)
+		return c.renderInTurn(ctx, &q, r, l)
 	}
 	respond := func(b *body) web.Response {
 		response := q.manifest(b, recordingLife)
@@ -190,7 +62,7 @@ func (c *channel) shifted(s *state, asked *request, later web.Replier) web.Respo
 		if r.to-r.from > MaxSpan {
 			return tooLong
 		}
-		return c.made(r, later, build, respond)
+		return c.made(c.origin.past.rewinds, r, later, build, respond)
 	})
 }
 
@@ -206,8 +78,11 @@ func (c *channel) recipeFor(s *state, q *request) recipe {
 	return r
 }
 
-// renderInTurn renders a manifest that may be long, once the processor can be spared.
-func (c *channel) renderInTurn(q *request, l manifest.Listing) (b body, err error) {
+// shortListing is how many slots a live manifest may list, and still cost so little that it is rendered at once, as those of /live/ are.
+const shortListing = 128
+
+// renderInTurn renders a manifest that may be long, once its lane has a processor to spare.
+func (c *channel) renderInTurn(ctx context.Context, q *request, r recipe, l manifest.Listing) (b body, err error) {
 	if q.kind.isPlaylist() && !l.HasPlaylist(int(q.track)) {
 		return b, errNotCarried
 	}
@@ -216,16 +91,26 @@ func (c *channel) renderInTurn(q *request, l manifest.Listing) (b body, err erro
 			return b, err
 		}
 	}
-	err = c.origin.past.renderers.take(func() error {
-		b = c.render(q, l)
-		if b.empty {
+	in := laneOf(ctx)
+	render := func() error {
+		if q.gzip && q.kind.isPlaylist() && !q.thumbnail && !r.skip && l.HasBlocks() {
+			c.origin.Stats.Rendered.Add(1)
+			b = newBody(in.blocks.Gzipped(l, int(q.track), q.kind == iFrames, r.ofEntries()))
+			return nil
+		}
+		if b = c.render(q, l); b.empty {
 			return errFilteredOut
 		}
 		if q.gzip {
 			b = b.compress()
 		}
 		return nil
-	})
+	}
+	if l.Form == manifest.Live && end(l.Rows)-first(l.Rows) <= shortListing {
+		err = render()
+	} else {
+		err = in.processors.take(ctx, 1, render)
+	}
 	return b, err
 }
 

@@ -23,12 +23,16 @@ var (
 	noDecoder   = web.Text(http.StatusServiceUnavailable, "this packager has no ffmpeg, which thumbnails need")
 )
 
-// thumbnailJobs returns a pool for one channel's. Any slot that is kept can be asked for, far faster than it can be decoded. So a flood must
+// thumbnailJobs returns the pools for one channel's. Any slot that is kept can be asked for, far faster than it can be decoded. So a flood must
 // take no job from segments, and only a few of a channel's may hold media or stand in line for a decoder.
-func (p *past) thumbnailJobs() *jobs {
-	return flight.NewPool[recipe, body](p.ctx, flight.Limits{
-		Running: max(2, cap(p.decoders)), Jobs: 64, Callers: 16 << 10, Queued: turnWithin, Timeout: 20 * time.Second,
-	})
+func (p *past) thumbnailJobs() map[*lane]*jobs {
+	pools := map[*lane]*jobs{}
+	for _, in := range []*lane{p.live, p.rewinds} {
+		pools[in] = flight.NewPool[recipe, body](p.ctx, flight.Limits{
+			Running: max(2, int(in.decoders.size)), Jobs: 64, Callers: 16 << 10, Queued: in.decoders.waits, Timeout: 20 * time.Second,
+		})
+	}
+	return pools
 }
 
 // parseThumbnail reads a name in manifest.ThumbnailFolder.
@@ -43,9 +47,9 @@ func (q *request) parseThumbnail(ch *config.Channel, file []byte) *web.Response 
 }
 
 // thumbnail is mediaSegment for one.
-func (c *channel) thumbnail(s *state, q request, later web.Replier) web.Response {
+func (c *channel) thumbnail(s *state, q request, live bool, later web.Replier) web.Response {
 	r := recipe{channel: s.Channel, kind: segment, track: q.track, from: q.slot, checksFor: q.output, thumbnail: true}
-	return c.made(r, later, func(ctx context.Context) (body, error) {
+	return c.made(c.origin.past.forMedia(live), r, later, func(ctx context.Context) (body, error) {
 		b, err := c.makeThumbnail(ctx, s.stored(), &q)
 		if errors.Is(err, exec.ErrNotFound) {
 			return body{passing: true}, nil
@@ -75,21 +79,24 @@ func (c *channel) makeThumbnail(ctx context.Context, stored *state, q *request) 
 	if !offered {
 		return b, nil
 	}
-	var init, media []byte
-	if choice.IsGap() {
-		like := l.Inits[outcome.InitName{Track: track, Digest: choice.Names.GapInit()}]
-		slate := manifest.SlateLike(ch, track, like).Showing(l.SlatePicture(n))
-		init, media = slate.Init(), slate.Segment(n)
-	} else {
-		init = l.Inits.Of(track, choice.Value)
-		if media, err = c.clearSegment(stored, q.track, n); err != nil {
-			return b, err
+	in := laneOf(ctx)
+	err = in.stills.take(ctx, bytesOf(choice), func() (err error) {
+		var init, media []byte
+		if choice.IsGap() {
+			like := l.Inits[outcome.InitName{Track: track, Digest: choice.Names.GapInit()}]
+			slate := manifest.SlateLike(ch, track, like).Showing(l.RecordAt(n).SlatePicture)
+			init, media = slate.Init(), slate.Segment(n)
+		} else {
+			init = l.Inits.Of(track, choice.Value)
+			if media, err = c.clearSegment(stored, q.track, n); err != nil {
+				return err
+			}
 		}
-	}
-	err = c.origin.past.decoders.take(func() error {
-		picture, err := thumbnail.Of(ctx, init, media, manifest.ThumbnailSize(&ch.Tracks[track]))
-		b = newBody(picture)
-		return err
+		return in.decoders.take(ctx, 1, func() error {
+			picture, err := thumbnail.Of(ctx, init, media, manifest.ThumbnailSize(&ch.Tracks[track]))
+			b = newBody(picture)
+			return err
+		})
 	})
 	return b, err
 }

@@ -62,7 +62,7 @@ func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Tak
 	}
 	life := c.life(s, &q)
 	answer := func() web.Response {
-		return c.made(r, later, func(ctx context.Context) (body, error) {
+		return c.made(c.origin.past.windows, r, later, func(ctx context.Context) (body, error) {
 			l := whole.listing(&q)
 			gather := c.gatherWindow
 			if q.isBookmarked() {
@@ -78,7 +78,7 @@ func (c *channel) makeWindow(s *state, q request, r recipe, takedowns config.Tak
 			if q.kind == mpd && len(l.Remaining(first(l.Rows), end(l.Rows))) == 0 { // it would have no Period
 				return body{}, ErrTakenDown
 			}
-			return c.renderInTurn(&q, l)
+			return c.renderInTurn(ctx, &q, r, l)
 		}, func(b *body) web.Response {
 			if !r.ended && cap(b.bytes) <= maxWindowBody {
 				place.Store(&windowBody{*b, r})

@@ -13,10 +13,19 @@ type Breaks struct {
 
 // TargetDuration returns that of a channel's playlists, in seconds. A segment that starts at a splice may last nearly two slots.
 func (b Breaks) TargetDuration(ch *Channel) int64 {
-	if b.Split {
-		return 2 * ch.TargetDuration()
+	if !b.Split {
+		return ch.TargetDuration()
 	}
-	return ch.TargetDuration()
+	if ch.HasParts() {
+		ch = ch.Joined()
+	}
+	target := 2 * ch.TargetDuration()
+	for i := range ch.Tracks {
+		if t := &ch.Tracks[i]; t.From == 0 {
+			target = max(target, (4*t.mostTicks()+t.Grid.Timescale)/(2*t.Grid.Timescale))
+		}
+	}
+	return target
 }
 
 func readBreaks(field func(string) value) Breaks {
