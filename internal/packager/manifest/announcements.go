@@ -32,10 +32,9 @@ func (w *breakTags) announce(l *Listing) {
 }
 
 // isInterstitial reports whether the output has players fetch advertisements for one of a slot's breaks. They would play two at once
-// for one that lies inside another.
+// for one that begins inside another.
 func (w *breakTags) isInterstitial(b cue.Break, all []cue.Break) bool {
-	holds := func(outer cue.Break) bool { return outer.Interrupts() && outer.Holds(b.Start) }
-	return w.Interstitials != "" && b.Interrupts() && !slices.ContainsFunc(all[:slices.IndexFunc(all, b.Is)], holds)
+	return w.Interstitials != "" && b.Interrupts() && !b.BeganInside(all)
 }
 
 // interstitial writes the date range that has players take a break's advertisements from the output's asset list. With no

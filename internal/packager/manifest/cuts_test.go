@@ -37,7 +37,8 @@ func scheduled(form Form, slots int64, breaks config.Breaks, fired ...[3]time.Du
 				board.Hear(s)
 			}
 		}
-		last = board.Propose(from, to, cue.Neighbours{Before: last, Settled: from})
+		fixed := cue.Neighbours{Before: last, Settled: from}
+		last = board.WithNesting(board.Propose(from, to, fixed), fixed)
 		board.Learn(last)
 		row.Tracks[ch.Lead()].Cues = board.Announce(last, to)
 	}
@@ -299,5 +300,22 @@ func TestTheTargetDurationCoversTwoSlots(t *testing.T) {
 				t.Errorf("with segments of %v s in version %d, the target is not %d:\n%s", segment, version, want[i], playlist)
 			}
 		}
+	}
+}
+
+// The second break starts inside the first, and outlasts it by three slots.
+func TestABreakThatBeganInsideAnotherIsNeverAnInterstitial(t *testing.T) {
+	l := scheduled(Live, 10, config.Breaks{Interstitials: "https://ads.example/list"}, [3]time.Duration{2800, 9000}, [3]time.Duration{6500, 15000})
+	all := l.Rows
+	for from := range all {
+		l.Rows = all[from:]
+		for line := range strings.Lines(string(Media(l, 0, false))) {
+			if strings.Contains(line, "interstitial") && strings.Contains(line, "00:00:06.500Z") {
+				t.Fatalf("the window from slot %d has %s", from, line)
+			}
+		}
+	}
+	if l.Rows = all; !strings.Contains(string(Media(l, 0, false)), "X-ASSET-LIST") {
+		t.Error("the first break has no interstitial")
 	}
 }

@@ -58,7 +58,8 @@ func newStoryBreaks(ch *config.Channel, random *rand.Rand) *storyBreaks {
 // cuesOf is called for each slot in turn.
 func (b *storyBreaks) cuesOf(ch *config.Channel, n timeline.Slot) outcome.Cues {
 	from, to := ch.Segment.Times(n), ch.Segment.Times(n+1)
-	b.last = b.board.Propose(from, to, cue.Neighbours{Before: b.last, Settled: from})
+	fixed := cue.Neighbours{Before: b.last, Settled: from}
+	b.last = b.board.WithNesting(b.board.Propose(from, to, fixed), fixed)
 	b.board.Learn(b.last)
 	return b.board.Announce(b.last, to)
 }

@@ -19,6 +19,16 @@ func (b *Board) Announce(own outcome.Cues, ends time.Duration) outcome.Cues {
 	return withAnnounced(own, longestFirst(coming))
 }
 
+// AnnounceBetween is Announce for a slot that is decided after a later one. It repeats what the slot before it announced, unless that
+// was called off by the later one. So a delayed output, on which every slot is the newest in its turn, drops no break and takes it up again.
+func (b *Board) AnnounceBetween(own outcome.Cues, ends time.Duration, fixed Neighbours) outcome.Cues {
+	standing := slices.Concat(decode(fixed.After), b.breaks)
+	isOver := func(one Break) bool {
+		return one.Start < ends || !slices.ContainsFunc(standing, one.Is) || slices.ContainsFunc(Unpack(own), one.Is)
+	}
+	return withAnnounced(own, slices.DeleteFunc(Announced(fixed.Before), isOver))
+}
+
 func withAnnounced(own outcome.Cues, coming []Break) outcome.Cues {
 	if len(coming) == 0 {
 		return own
@@ -26,7 +36,7 @@ func withAnnounced(own outcome.Cues, coming []Break) outcome.Cues {
 	all := Unpack(own)
 	for _, one := range coming[:min(len(coming), mostAnnounced, MaxBreaks-len(all))] {
 		one = one.open()
-		one.Opens, one.announced = 0, true
+		one.Opens, one.Nesting, one.announced = 0, Unstated, true
 		all = append(all, one)
 	}
 	return Pack(all)

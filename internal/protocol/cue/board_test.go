@@ -175,7 +175,7 @@ func TestBoardsAgreeWhateverOrderTheyHearIn(t *testing.T) {
 
 func TestTheLargestCuesFitAnOutcome(t *testing.T) {
 	section, far := strings.Repeat("x", scte35.MaxSection), time.Duration(1<<62)
-	largest := Break{1<<32 - 1, 0xff, far, far, section, far, far, section, far, false}
+	largest := Break{1<<32 - 1, 0xff, far, far, section, far, far, section, far, Inside, false}
 	if cues := Pack(slices.Repeat([]Break{largest}, 2*MaxBreaks)); len(cues.Coded()) > outcome.MaxCues || len(Unpack(cues)) != MaxBreaks {
 		t.Errorf("%d breaks take %d bytes", len(Unpack(cues)), len(cues.Coded()))
 	}

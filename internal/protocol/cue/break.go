@@ -36,6 +36,7 @@ type Break struct {
 	In     string        // the section that ended it; empty if its time ran out
 	Closes time.Duration // is to End as Opens is to Start
 
+	Nesting   Nesting
 	announced bool // see announce.go
 }
 
@@ -101,8 +102,11 @@ func codeBreaks(c *codec.Coder, all *[]Break) {
 		codec.Int(c, &b.End)
 		codec.Bytes(c, &b.In)
 		codec.Int(c, &b.Closes)
-		if c.Later() && (c.Reading() || b.announced) {
-			codec.Bool(c, &b.announced)
+		if !c.Later() || !c.Reading() && !b.announced && b.Nesting == Unstated {
+			return
+		}
+		if codec.Bool(c, &b.announced); c.Reading() && c.More() || b.Nesting != Unstated {
+			codec.Uint(c, &b.Nesting)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/scte35"
+	"lockstep/internal/outcome"
 )
 
 // After an outage the live slot is decided first, and the return is heard only with the backlog.
@@ -36,5 +37,21 @@ func TestASavedCueStartsItsBreakAfterALongOutage(t *testing.T) {
 		if after.Propose(5*slot, 6*slot, Neighbours{Settled: 5 * slot}).IsZero() {
 			t.Errorf("the break is lost after %v", outage)
 		}
+	}
+}
+
+// Slot 6 is a gap, and is decided after slot 7. By then a second break has been fired.
+func TestASlotThatIsDecidedLateAnnouncesWhatItsNeighboursDo(t *testing.T) {
+	var board Board
+	board.Hear(sent(4, scte35.Out, 1, 40, 20))
+	before, after := board.Announce(outcome.Cues{}, 6*slot), board.Announce(outcome.Cues{}, 8*slot)
+	board.Hear(sent(17, scte35.Out, 2, 80, 20))
+	fixed := Neighbours{Before: before, Settled: 6 * slot, After: after, Next: 7 * slot, Live: 8 * slot}
+	if got := board.AnnounceBetween(outcome.Cues{}, 7*slot, fixed); got != before || len(Announced(got)) != 1 {
+		t.Errorf("it announces %v", Announced(got))
+	}
+	fixed.After = outcome.Cues{}
+	if got := new(Board).AnnounceBetween(outcome.Cues{}, 7*slot, fixed); !got.IsZero() {
+		t.Errorf("a break that is called off is announced: %v", Announced(got))
 	}
 }

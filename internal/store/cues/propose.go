@@ -24,10 +24,17 @@ func (ch *Channel) CuesOf(t *slots.Track, sp *slots.Span) outcome.Cues {
 	ch.cues.Await(ch.anchors.Slips())
 	to := ch.Cfg.Segment.Times(sp.To)
 	own := ch.cues.Propose(ch.Cfg.Segment.Times(sp.From), to, fixed)
-	if fixed.Next != 0 || !ch.gate.Writes(outcome.Recorded) { // only the newest slot's announcements are read
-		return own
+	isAccounted := ch.gate.Writes(outcome.Accounted)
+	if isAccounted {
+		own = ch.cues.WithNesting(own, fixed)
 	}
-	return ch.cues.Announce(own, to)
+	switch {
+	case fixed.Next == 0 && ch.gate.Writes(outcome.Recorded):
+		return ch.cues.Announce(own, to)
+	case isAccounted:
+		return ch.cues.AnnounceBetween(own, to, fixed)
+	}
+	return own
 }
 
 // WithLeadIn adds to the breaks of a slot that opens a short window those that were decided for the segment before that window.
