@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"regexp"
@@ -35,13 +36,22 @@ type story struct {
 
 const storySegments, storyLead, protectedSeeds = 28, 1, 8
 
-func newStory(t *testing.T, seed uint64) *story { return newStoryOf(t, seed, storySegments, 0) }
+// plot is what a story's seed does not choose.
+type plot struct {
+	segment  timeline.Ratio
+	segments timeline.Slot
+	kept     timeline.Slot // by the archives, in segments; 0 for all
+	overlaps bool          // some breaks start inside the one before
+}
 
-// newStoryOf returns one of so many segments, which the archives keep for some time, or for ever.
-func newStoryOf(t *testing.T, seed uint64, segments timeline.Slot, retention time.Duration) *story {
-	random, ch := rand.New(rand.NewPCG(seed, 0)), newChannel()
+func newStory(t *testing.T, seed uint64) *story {
+	return newStoryOf(t, seed, plot{segment: timeline.NewRatio(2, 1), segments: storySegments})
+}
+
+func newStoryOf(t *testing.T, seed uint64, p plot) *story {
+	random, ch := rand.New(rand.NewPCG(seed, 0)), newChannelOf(p.segment)
 	ch.First, ch.External, ch.Slate = ch.First+age, true, seed&1 != 0
-	ch.End, ch.ArchiveRetention = ch.First+segments, retention
+	ch.End, ch.ArchiveRetention = ch.First+p.segments, ch.Segment.Times(p.kept)
 	low := ch.Tracks[0]
 	low.Name, low.Captions, low.Until = "low", "CC1=en", ch.First+15+random.Int64N(8)
 	codec := [...]string{config.WebVTT, config.IMSC}[seed>>1&1]
@@ -51,12 +61,12 @@ func newStoryOf(t *testing.T, seed uint64, segments timeline.Slot, retention tim
 		{From: low.Until, Slate: ch.Slate, Bitrates: [config.MaxTracks]int64{100_000, 32_000, 0, 1000}},
 	}
 	if seed >= protectedSeeds {
-		ch.Protect = config.Protection{Keys: config.BuiltInKeys, Rotate: 10 * time.Second}
+		ch.Protect = config.Protection{Keys: config.BuiltInKeys, Rotate: ch.Segment.Times(5)}
 	}
 	if seed&4 != 0 {
-		ch = must(ch.InParts(timeline.NewRatio(1, 1)))
+		ch = must(ch.InParts(timeline.NewRatio(p.segment.Num, 2*p.segment.Den)))
 	}
-	s := &story{newRig(t, ch), map[timeline.Slot][]outcome.Choice{}, map[string]string{}, map[string][2]int64{}, map[string]bool{}, newStoryBreaks(ch, rand.New(rand.NewPCG(seed, 2)))}
+	s := &story{newRig(t, ch), map[timeline.Slot][]outcome.Choice{}, map[string]string{}, map[string][2]int64{}, map[string]bool{}, newStoryBreaks(ch, rand.New(rand.NewPCG(seed, 2)), p.overlaps)}
 	s.edge, s.named = ch.First-1, outcome.Inits{}
 	s.inits = append(s.inits, picture.Init(ch, 2), manifest.Subtitles(&ch.Tracks[3]).Init())
 	s.tracksAt = func(n timeline.Slot) []outcome.Choice { return s.decided[n] }
@@ -254,6 +264,8 @@ func (s *story) readPlaylist(folder, file string) {
 	}
 	s.reached[folder+file] = [2]int64{n, to}
 	var entry, init, key string
+	var target float64
+	ranges := map[string]string{}
 	for line := range strings.Lines(string(c.is(http.StatusOK).Body)) {
 		line, carries := strings.ReplaceAll(line, storyToken, ""), strings.Contains(line, storyToken)
 		if hasURL := line[0] != '#' || strings.Contains(line, `URI="`); hasURL && carries != strings.HasPrefix(folder, "/out/cdn/") {
@@ -264,7 +276,18 @@ func (s *story) readPlaylist(folder, file string) {
 			init = strings.Trim(strings.TrimPrefix(value, "URI="), `"`)
 		case "#EXT-X-KEY":
 			key = value
+		case "#EXT-X-TARGETDURATION":
+			target = float64(number(value))
+		case "#EXT-X-DATERANGE":
+			id, _, _ := strings.Cut(value, ",")
+			s.stays(fmt.Sprint("the date range ", id, " of ", folder, strings.Contains(value, ",DURATION=")), value)
+			if ranges[id] += value; strings.Contains(value, "interstitial") && !strings.Contains(ranges[id], "X-ASSET-LIST") {
+				s.Fatalf("%s has an interstitial with no assets: %s", folder+file, value)
+			}
 		case "#EXT-X-GAP", "#EXTINF", "#EXT-X-PROGRAM-DATE-TIME", "#EXT-X-CUE-OUT", "#EXT-X-CUE-OUT-CONT", "#EXT-X-CUE-IN":
+			if seconds, _ := strconv.ParseFloat(strings.TrimSuffix(value, ","), 64); tag == "#EXTINF" && math.Round(seconds) > target {
+				s.Fatalf("%s has a segment of %v s under a target of %v", folder+file, seconds, target)
+			}
 			entry += line
 		default:
 			if tag[0] == '#' {
@@ -342,7 +365,7 @@ func (s *story) explain(folder string, n timeline.Slot) {
 	rows := s.rows(n-1, n+1)
 	keysOf := func(row outcome.Row) *presentation.KeySet { return s.recordOf(row).Keys }
 	switch {
-	case rows[0].HasGap(), rows[1].HasGap(), rows[1].Paused(), n%s.periodEvery(folder) == 0:
+	case rows[0].HasGap(), rows[1].HasGap(), rows[1].Paused(), n%s.periodEvery() == 0:
 	case rows[0].Tracks[0].Init != rows[1].Tracks[0].Init, s.ch.NextChange(n-1) == n:
 	case !manifest.Corrected(rows[:1], s.named), !keysOf(rows[0]).Equal(keysOf(rows[1])):
 	default:
@@ -350,33 +373,30 @@ func (s *story) explain(folder string, n timeline.Slot) {
 	}
 }
 
-// periodEvery returns how often an output with its own window starts a Period.
-func (s *story) periodEvery(folder string) timeline.Slot {
+// periodEvery returns how often an output with its own window and no delay starts a Period.
+func (s *story) periodEvery() timeline.Slot {
 	if s.ch.ArchiveRetention == 0 {
 		return manifest.PeriodSlots(s.ch)
 	}
-	const slack, delay = 6, 3
-	every := s.ch.Segment.Into(s.ch.ArchiveRetention) - slack - window
-	if strings.Contains(folder, "late") {
-		every -= delay
-	}
-	return every
+	const slack = 6
+	return s.ch.Segment.Into(s.ch.ArchiveRetention) - slack - window
 }
 
 // The archives keep little more than the window, so that retention passes through breaks, Periods and the longer windows.
 // Each deletion comes as early as it may, and viewers keep moving to packagers that have kept no rows.
 func TestNoManifestChangesAsRetentionPasses(t *testing.T) {
-	for _, seed := range []uint64{0, 1, 2, 4, 9, 12} {
+	for i, seed := range []uint64{0, 1, 2, 4, 9, 12} {
 		inParallel(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			const segments = 48
 			kept := timeline.Slot(21 + seed%3)
-			s := newStoryOf(t, seed, segments, time.Duration(kept)*2*time.Second)
+			segment := [...]timeline.Ratio{timeline.NewRatio(2, 1), timeline.NewRatio(12, 5)}[i%2]
+			s := newStoryOf(t, seed, plot{segment, segments, kept, i%3 > 0})
 			for step := range s.ch.Slots(segments) - 1 {
 				if s.expired = s.ch.SegmentStart(s.edge + 2 - s.ch.Slots(kept-6)); step%5 == 0 {
 					s.move()
 				}
 				s.step()
-				for _, output := range []string{"long", "split", "late-split", "long-split"} {
+				for _, output := range []string{"long", "split", "late-split", "long-split", "cdn"} {
 					folder := config.OutputPath(output) + "news/"
 					s.readPlaylist(folder+"360p/", "media.m3u8")
 					s.readMPD(folder, "manifest.mpd")

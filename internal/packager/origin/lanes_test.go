@@ -3,6 +3,7 @@ package origin_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
@@ -150,6 +151,28 @@ func TestALongPlaylistIsTheSameWhicheverBlocksAreKept(t *testing.T) {
 			r.start()
 			r.addOutput(config.Output{Window: time.Hour, Breaks: breaks})
 			equal(t, "the tag at a packager that has kept nothing", r.get(uk(playlist), gzipped).is(http.StatusOK).ETag, warm)
+		})
+	}
+}
+
+// The stores take 20 ms to answer, and every segment of the live window is asked for at once.
+func TestLiveReadsAndEncryptionsHoldABoundedNumberOfBytes(t *testing.T) {
+	for _, keys := range []string{"", config.BuiltInKeys} {
+		simulateProtected(t, nil, func(r *protectedRig) {
+			r.ch.Protect.Keys = keys
+			view := r.view(lease)
+			maps.Copy(view.Inits, r.named)
+			for _, row := range view.Rows {
+				row.Tracks[0].Size = 32 << 20
+			}
+			r.origin.Publish(view)
+			for _, row := range view.Rows {
+				r.send(r.segmentPath(row.From))
+			}
+			if synctest.Wait(); r.storeReads.Load() != 4 {
+				t.Errorf("%d segments of 32 MiB are being read", r.storeReads.Load())
+			}
+			r.pass(10 * time.Second)
 		})
 	}
 }

@@ -87,8 +87,10 @@ type rig struct {
 	stuck        chan struct{}                      // if set, reads of the archive wait for it
 }
 
-func newChannel() *config.Channel {
-	ch := &config.Channel{Name: "news", Epoch: time.Unix(0, 0), Segment: timeline.NewRatio(2, 1), End: config.Forever}
+func newChannel() *config.Channel { return newChannelOf(timeline.NewRatio(2, 1)) }
+
+func newChannelOf(segment timeline.Ratio) *config.Channel {
+	ch := &config.Channel{Name: "news", Epoch: time.Unix(0, 0), Segment: segment, End: config.Forever}
 	ch.First = ch.SlotAt(time.Now()) - 1 - age
 	video, _ := timeline.NewGrid(ch.Segment, timeline.NewRatio(30000, 1001), timeline.Ratio{}, 0)
 	audio, _ := timeline.NewGrid(ch.Segment, timeline.NewRatio(375, 8), timeline.Ratio{}, 48000)

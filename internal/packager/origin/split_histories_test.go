@@ -14,6 +14,7 @@ import (
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
 	"lockstep/internal/protocol/presentation"
@@ -27,7 +28,7 @@ type storyBreaks struct {
 	starts []time.Duration // of those that air, and are long enough for a Period wherever they are cut
 }
 
-func newStoryBreaks(ch *config.Channel, random *rand.Rand) *storyBreaks {
+func newStoryBreaks(ch *config.Channel, random *rand.Rand, overlaps bool) *storyBreaks {
 	b := new(storyBreaks)
 	within := func(most time.Duration) time.Duration {
 		return time.Duration(random.Int64N(most.Milliseconds())) * time.Millisecond
@@ -51,6 +52,9 @@ func newStoryBreaks(ch *config.Channel, random *rand.Rand) *storyBreaks {
 			}
 		}
 		at = at.Add(within(9*time.Second) * time.Duration(min(random.IntN(4), 1)))
+		if overlaps && random.IntN(2) == 0 {
+			at = fired.Start.Add(time.Millisecond + within(at.Sub(fired.Start)))
+		}
 	}
 	return b
 }
@@ -216,6 +220,33 @@ func (s *story) checkSplitPlaylist(folder, query string, from timeline.Slot, tra
 	return exact
 }
 
+var mapOrMedia = regexp.MustCompile(`(?m)^#EXT-X-MAP:URI="(.*)"|^(#EXT-X-GAP\n)?#EXTINF.*\n(.*)`)
+
+// checkParameterSets follows a decoder through a split playlist. It takes the sets of each new map, and then keeps any that pictures bring.
+func (s *story) checkParameterSets(folder, query string) {
+	var inForce string
+	track := &s.ch.Tracks[0]
+	folder += track.Name + "/"
+	for _, entry := range mapOrMedia.FindAllStringSubmatch(string(s.await(folder+"media.m3u8"+query).is(http.StatusOK).Body), -1) {
+		if entry[1] != "" {
+			inForce, _, _ = strings.Cut(entry[1], ".")
+		}
+		if entry[1] != "" || entry[2] != "" {
+			continue
+		}
+		from, to := s.ticksOf(track, folder+entry[3])
+		_, last := manifest.CutName{From: from, To: to}.Slots(&track.Grid)
+		own := "the slate"
+		if row := s.rows(last, last+1)[0]; !row.Tracks[0].IsGap() && !s.recordOf(row).BlackedOut("split") && !s.recordOf(row).MayWithhold() {
+			own, _, _ = strings.Cut(outcome.InitFile(row.Tracks[0].Init), ".")
+		}
+		if isPlain := !strings.Contains(entry[3], "/"); isPlain && own != inForce {
+			s.Fatalf("%s is of %s, and would be decoded under %s", folder+entry[3], own, inForce)
+		}
+		inForce = own
+	}
+}
+
 var (
 	partEntry   = regexp.MustCompile(`#EXT-X-PART:DURATION=([\d.]+),URI="([^"]*)"(,GAP)?`)
 	reportEntry = regexp.MustCompile(`URI="../360p/media.m3u8",LAST-MSN=(\d+),LAST-PART=(\d+)`)
@@ -268,6 +299,9 @@ func (s *story) checkSplit(start timeline.Slot) (dash, hls int) {
 	const folder = "/out/split/news/"
 	query, from := "?start="+s.timeOf(start)+"&end="+s.timeOf(s.ch.End), s.ch.SegmentOf(start)
 	tracks := s.ch.Joined().Tracks
+	if !s.ch.HasParts() { // each first part brings its own
+		s.checkParameterSets(folder, query)
+	}
 	for i := range tracks[1:] {
 		s.checkSplitPlaylist(folder, query, from, &tracks[1+i])
 	}

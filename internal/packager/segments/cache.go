@@ -156,7 +156,9 @@ func NewCache(ctx context.Context, sources Sources, keeper Keeper, cacheBytes in
 		awaited:      flight.NewPool[key, outcome.Choice](ctx, pendingLimits),
 		mirrors:      weighted.New[*Segment](0, (*Segment).dropMirror),
 	}
-	s.rewind.flightRoom, s.rewind.joinRoom = newRoom(), newRoom()
+	const leastLive = 128 << 20
+	s.live.flightRoom, s.live.joinRoom = newLiveRoom(max(leastLive, cacheBytes/2)), newLiveRoom(max(leastLive, cacheBytes/4))
+	s.rewind.flightRoom, s.rewind.joinRoom = newRewindRoom(), newRewindRoom()
 	s.Resize(cacheBytes)
 	context.AfterFunc(ctx, func() { s.Resize(0) })
 	return s

@@ -2,6 +2,7 @@ package segments
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -18,24 +19,48 @@ const (
 	roomBytes            = largeReads * largeRead
 )
 
-// room is the bytes that may be under way. Those who wait for it are served in order. The zero room has no bound.
-type room struct{ free *semaphore.Weighted }
+// rewindBytes bounds the memory of rewinds' reads, and of their joins, however large the segments are.
+const rewindBytes = largeReads * (8 << 20)
 
-func newRoom() room { return room{semaphore.NewWeighted(roomBytes)} }
+// room is the bytes that may be under way. Those who wait for it are served in order.
+type room struct {
+	link   *semaphore.Weighted // of roomBytes; nil for live reads
+	memory *semaphore.Weighted
+	size   int64 // of memory; a larger segment goes alone
+	waits  time.Duration
+}
+
+func newRewindRoom() room {
+	return room{semaphore.NewWeighted(roomBytes), semaphore.NewWeighted(rewindBytes), rewindBytes, rewindLimits.Queued}
+}
+
+func newLiveRoom(size int64) room {
+	return room{nil, semaphore.NewWeighted(size), size, liveLimits.Queued}
+}
 
 // take waits for room to read one segment, or its parts. It fails with flight.ErrShed.
 func (r room) take(ctx context.Context, parts ...outcome.Choice) (release func(), err error) {
-	if r.free == nil {
-		return func() {}, nil
-	}
-	var weight int64
+	var weight, size int64
 	for _, part := range parts {
-		weight = min(weight+max(int64(part.Size), smallRead), largeRead)
+		weight, size = min(weight+max(int64(part.Size), smallRead), largeRead), min(size+int64(part.Size), r.size)
 	}
-	ctx, cancel := context.WithTimeout(ctx, rewindLimits.Queued)
+	if r.link == nil && r.memory.TryAcquire(size) { // as nearly all live reads do, with no timer
+		return func() { r.memory.Release(size) }, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.waits)
 	defer cancel()
-	if r.free.Acquire(ctx, weight) != nil {
+	if r.memory.Acquire(ctx, size) != nil {
 		return nil, flight.ErrShed
 	}
-	return func() { r.free.Release(weight) }, nil
+	if r.link == nil {
+		return func() { r.memory.Release(size) }, nil
+	}
+	if r.link.Acquire(ctx, weight) != nil {
+		r.memory.Release(size)
+		return nil, flight.ErrShed
+	}
+	return func() {
+		r.link.Release(weight)
+		r.memory.Release(size)
+	}, nil
 }
