@@ -64,7 +64,7 @@ It did so at all four splices of two runs with parts. Sound is now cut before th
 
 ## One Period for a break
 
-A gap, another init segment or a new key starts a Period everywhere else. Inside a break, the packager makes each segment suit the first: it adds the parameter sets, puts the slate in a gap, and encrypts with the break's first key.
+A gap, another init segment or a new key starts a Period everywhere else. Inside a break, the packager makes each segment suit the first: it adds the parameter sets, and puts the slate in a gap. It also encrypted with the break's first key, which [leaked](bugs/break-keeps-its-first-key.md), so a new key now starts a Period.
 A URL names that first slot, and is served only if both slots are in the same break, so it cannot be used to get the programme under an old key.
 
 A Period's start must outlast the window. The bookmark that gives other outputs theirs is shared, and restarts at each gap. So these MPDs also read older rows, back to the bookmark's Period or a five-minute mark.

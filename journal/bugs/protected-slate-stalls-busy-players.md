@@ -5,7 +5,7 @@ In one more, dash.js waited 2 s and skipped a slot. The other two live viewers, 
 
 **Cause.** Not traced. It is not known whether the keys or the slate play a part, or only the lack of a processor. The channel changes its keys every 6 s, and its top rendition has a key of its own.
 
-`TestPlayersCrossAProtectedBreakThatStaysOnePeriod` met the same wait and skip in dash.js, before its break, while another browser test was starting.
+`TestPlayersCrossAProtectedBreakThatOnlyItsKeysDivide` met the same wait and skip in dash.js, before its break, while another browser test was starting.
 
-**Test.** `TestAProtectedSlateAndRecordingPlay` and `TestPlayersCrossAProtectedBreakThatStaysOnePeriod`. Only those two live viewers' waits and skips are marked, up to what a gap of two slots may cost. They must still play on, with sound.
+**Test.** `TestAProtectedSlateAndRecordingPlay` and `TestPlayersCrossAProtectedBreakThatOnlyItsKeysDivide`. Only those two live viewers' waits and skips are marked, up to what a gap of two slots may cost. They must still play on, with sound.
 The second test excuses nothing once its break has begun at the source.

@@ -127,7 +127,7 @@ var withoutParts = map[string]string{"hlsjs": "player.config.lowLatencyMode = fa
 
 // The channel has parts and subtitles. During the break its keys change, a site dies and every site loses a part.
 // It returns early, and another is called off.
-func TestPlayersCrossAProtectedBreakThatStaysOnePeriod(t *testing.T) {
+func TestPlayersCrossAProtectedBreakThatOnlyItsKeysDivide(t *testing.T) {
 	t.Parallel()
 	const lasts, keySlots = 10400 * time.Millisecond, 8
 	c := rig.Start(t, rig.Options{Edit: func(c *config.Cluster) {
@@ -167,10 +167,10 @@ func TestPlayersCrossAProtectedBreakThatStaysOnePeriod(t *testing.T) {
 	h.leaveProtectedSlate()
 
 	query := "?start=" + h.channel.Start(opens-1).Format(time.RFC3339) + "&end=" + h.channel.Start(opens+7).Format(time.RFC3339)
-	rig.Must(t, h.allRegionsList("manifest.mpd"+query, []string{fmt.Sprintf(`<Period id="%d-1"`, opens), `<FailoverContent valid="true">`}))
+	rig.Must(t, h.allRegionsList("manifest.mpd"+query, []string{fmt.Sprintf(`<Period id="%d-1"`, opens), fmt.Sprintf(`<Period id="%d"`, opens+3), `<FailoverContent valid="true">`}))
 	_, mpd, err := rig.Get(t, http.DefaultClient, h.folder(h.Viewers(0))+"manifest.mpd"+query)
 	rig.Must(t, err)
-	if periods, breaks := strings.Count(string(mpd), "<Period "), strings.Count(string(mpd), "<EventStream"); periods != 3 || breaks != 1 {
+	if periods, breaks := strings.Count(string(mpd), "<Period "), strings.Count(string(mpd), "<EventStream"); periods != 4 || breaks != 2 {
 		t.Errorf("the recording has %d Periods, of which %d have the break:\n%s", periods, breaks, mpd)
 	}
 }
