@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/archive/object"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 )
 
@@ -56,6 +57,21 @@ func TestTheLastSpanEndsWhereItWasDecidedToWhateverTheFileSays(t *testing.T) {
 		w.expectWhole("a", "b")
 		if end := w.files("b")[object.EndKey(w.ch)]; strings.TrimSpace(end) != fmt.Sprint(w.ch.End) {
 			w.t.Errorf("it noted the end as %q", end)
+		}
+	})
+}
+
+func TestARegionThatDoesNotKnowTheLastPeriodCopiesItsNote(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.endAfter(2)
+		mark := outcome.Bookmark{Below: w.ch.End - 1, PeriodStart: w.ch.First, Setup: 7}
+		w.lastPeriods = map[string]outcome.Bookmark{"a": mark}
+		for _, region := range []string{"a", "b"} {
+			w.start(region + "1")
+			w.run(5 * spanTime)
+			if note := w.files(region)[object.LastPeriodKey(w.ch)]; note != string(object.LastPeriodNote(mark)) {
+				w.t.Errorf("region %s has the note %q", region, note)
+			}
 		}
 	})
 }

@@ -48,6 +48,8 @@ var errInjected = errors.New("injected fault")
 // world is three regions of two packagers on real folders, under a fake clock. It plays the stores:
 // a slot is decided when it ends, and freed when two regions have archived it.
 type world struct {
+	lastPeriods map[string]outcome.Bookmark // what each region's packagers know; set before they start
+
 	t       *testing.T
 	cluster *config.Cluster
 	ch      *config.Channel
@@ -279,8 +281,9 @@ func (s stores) Rows(_ *config.Channel, from, to timeline.Slot) ([]outcome.Row, 
 	return s.w.rows(from, to, outcome.SiteSet(s.region[0]%7)), true
 }
 
-func (stores) LastPeriod(*config.Channel) (outcome.Bookmark, bool) {
-	return outcome.Bookmark{}, false
+func (s stores) LastPeriod(*config.Channel) (outcome.Bookmark, bool) {
+	mark, known := s.w.lastPeriods[s.region]
+	return mark, known
 }
 
 func (s stores) LowWatermark(ch *config.Channel) timeline.Slot {

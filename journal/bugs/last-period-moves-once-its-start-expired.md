@@ -8,4 +8,4 @@
 
 **Cost.** One small object for each ended channel. Listing one with a note reads one window of rows, and no longer up to 10,000 segments. One with no note waits up to 1.5 s for a silent region.
 
-**Tests.** `TestAPeriodThatAPauseStartedOutlastsArchivingAndItsOwnStart` and `FuzzParseLastPeriodNote`.
+**Tests.** `TestAPeriodThatAPauseStartedOutlastsArchivingAndItsOwnStart`, `TestARegionThatDoesNotKnowTheLastPeriodCopiesItsNote` and `FuzzParseLastPeriodNote`.

@@ -136,6 +136,7 @@ func (r *Recorder) noteLastPeriod(ctx context.Context, ch *config.Channel) error
 	}
 	mark, known := r.writer.Live.LastPeriod(ch)
 	if !known {
+		r.hasPeriod = !r.ended && r.writer.copyLastPeriod(ctx, ch)
 		return nil
 	}
 	key, note := object.LastPeriodKey(ch), object.LastPeriodNote(mark)
