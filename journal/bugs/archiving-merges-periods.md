@@ -11,4 +11,4 @@ and their recordings keep the Periods that they have had.
 
 **Cost.** If `recover` decides a slot again, regions' indexes can differ in this mark, as they can in its cues.
 
-**Tests.** `TestAPeriodThatAPauseStartedOutlastsArchiving` and `TestAnIndexHasTheMarkOfAPauseOnlyFromTheVersionThatKeepsIt`.
+**Tests.** `TestAPeriodThatAPauseStartedOutlastsArchivingAndItsOwnStart` and `TestAnIndexHasTheMarkOfAPauseOnlyFromTheVersionThatKeepsIt`.
