@@ -38,5 +38,6 @@ func (ch *channel) sourceAhead(now timeline.Instant) (ahead time.Duration, known
 		at = max(at, ch.Cfg.Segment.Times(top))
 	}
 	ahead = at - now.Wall.Sub(ch.Cfg.Epoch)
-	return ahead, ahead.Abs() <= ch.s.cluster.MaxSourceSkew // or else this host's clock is wrong
+	// Only a feed's time can be further off, since it runs on through a correction of the hosts'. Otherwise this host's clock is wrong.
+	return ahead, ahead.Abs() <= ch.s.cluster.MaxSourceSkew || ch.Cfg.Feed != nil && ch.Source.Anchored()
 }

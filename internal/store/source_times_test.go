@@ -35,6 +35,20 @@ func TestAChannelsTimeIsItsSourcesButNeverBeforeWhatIsDecided(t *testing.T) {
 	}
 }
 
+func TestOnlyAFeedsTimeIsReportedThoughItIsFarFromTheHosts(t *testing.T) {
+	r := afterOneSlot(t)
+	h, corrected := r.hosts[0], r.now
+	corrected.Wall = corrected.Wall.Add(time.Hour)
+	ch := h.channels[r.ch.ID()]
+	ch.Source.Anchor(r.now, r.now.Wall.Sub(r.ch.Epoch))
+	for _, ch.Cfg.Feed = range []*config.Feed{nil, {}} {
+		ahead, known := h.SourceTimes(corrected)[r.ch.Name]
+		if known != (ch.Cfg.Feed != nil) || known && ahead.Round(time.Minute) != -time.Hour {
+			t.Errorf("with the feed %v it is %v ahead (known: %t)", ch.Cfg.Feed, ahead, known)
+		}
+	}
+}
+
 func TestEachSlotIsDecidedWithHowLateItsSourceIs(t *testing.T) {
 	const late = 20 * time.Second
 	for _, sites := range []int{3, 2} {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockstep/internal/control/draft"
+	"lockstep/internal/media/timeline"
 )
 
 const (
@@ -24,8 +25,8 @@ const (
 type SourceTimes map[string]time.Duration
 
 // AgreedSourceTimes joins the voters' answers. Publishing takes two sites, so it goes by the second furthest.
-// No one site's input or clock then moves it ahead.
-func AgreedSourceTimes(answers []SourceTimes) SourceTimes {
+// No one site's input or clock then moves it ahead. A figure beyond maxSkew may be a host's wrong clock, so it counts only if another site has it too.
+func AgreedSourceTimes(answers []SourceTimes, maxSkew time.Duration) SourceTimes {
 	said, agreed := map[string][]time.Duration{}, SourceTimes{}
 	for _, answer := range answers {
 		for name, ahead := range answer {
@@ -33,6 +34,11 @@ func AgreedSourceTimes(answers []SourceTimes) SourceTimes {
 		}
 	}
 	for name, all := range said {
+		isAlone := func(ahead time.Duration) bool {
+			alike := slices.DeleteFunc(slices.Clone(said[name]), func(other time.Duration) bool { return (other - ahead).Abs() > timeline.MaxSlewed })
+			return len(alike) < 2
+		}
+		all = slices.DeleteFunc(slices.Clone(all), func(ahead time.Duration) bool { return ahead.Abs() > maxSkew && isAlone(ahead) })
 		if len(all) >= 2 {
 			slices.Sort(all)
 			agreed[name] = all[len(all)-2]

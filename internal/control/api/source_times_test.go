@@ -73,7 +73,7 @@ func TestOnlyASourceThatHasMovedChangesThePlan(t *testing.T) {
 	etag := c.reader().expect(200, "GET /v1/channels/news", "").etag()
 	c.measure(900*time.Millisecond, 900*time.Millisecond)
 	c.measure(-2*time.Second, 0)
-	c.measure(AgreedSourceTimes([]SourceTimes{{"news": time.Minute}, {"news": 0}, {"news": -time.Minute}})["news"], 0)
+	c.measure(AgreedSourceTimes([]SourceTimes{{"news": time.Minute}, {"news": 0}, {"news": -time.Minute}}, config.DefaultMaxSourceSkew)["news"], 0)
 	if c.plan().Revision() != 1 {
 		t.Errorf("the plan has it %s ahead", c.plan().Channel("news").Ahead)
 	}
@@ -136,5 +136,19 @@ func TestAFailedStoreIsReplacedInTheLastSlotBeforeAMoveToIt(t *testing.T) {
 		if all := plan.Tenures(0, ch); len(all) != 2 || all[1].Store != "a-store-2" || all[1].From != ch.AssignedAtOnce(0) {
 			t.Errorf("with a source %s ahead, the tenures are %+v", ahead, all)
 		}
+	}
+}
+
+func TestAChannelIsFarFromTheClocksOnlyOnTheWordOfTwoSites(t *testing.T) {
+	const skew = config.DefaultMaxSourceSkew
+	if got := AgreedSourceTimes([]SourceTimes{{"news": -time.Hour}, {"news": 0}}, skew); len(got) != 0 {
+		t.Errorf("one host's clock has given %v", got)
+	}
+	c := newCluster(t, planText(1, ""))
+	agreed := AgreedSourceTimes([]SourceTimes{{"news": -time.Hour}, {"news": -time.Hour}}, skew)["news"]
+	c.measure(agreed, agreed)
+	c.operator().expect(200, "POST /v1/channels/news/end", "")
+	if in := c.plan().Channel("news").End.Sub(c.time()); in > time.Minute-time.Hour {
+		t.Errorf("a channel that is an hour behind is to end in %v by the hosts' clocks", in)
 	}
 }

@@ -82,7 +82,9 @@ type Notice struct {
 	Silent time.Duration `json:"silent_ns"` // since its last picture
 	// Resumed is its Age when it last came back from a silence of YieldAfter, or 0.
 	Resumed time.Duration `json:"resumed_ns,omitempty"`
-	Sender  Sender        `json:"sender"`
+	// Ahead is how far its pictures are ahead of real time, as after an opening burst.
+	Ahead  time.Duration `json:"ahead_ns,omitempty"`
+	Sender Sender        `json:"sender"`
 	// Unheard is how much of Silent is only a lack of newer notices. Whoever keeps the notice sets it.
 	Unheard time.Duration `json:"-"`
 }

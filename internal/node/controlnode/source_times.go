@@ -55,5 +55,5 @@ func (n *Node) askSourceTimes(ctx context.Context) api.SourceTimes {
 		})
 	}
 	asking.Wait()
-	return api.AgreedSourceTimes(answers)
+	return api.AgreedSourceTimes(answers, n.known().MaxSourceSkew)
 }

@@ -261,14 +261,17 @@ func (c *Client) Senders() map[gateway.Digest]gateway.Sender {
 	return all
 }
 
-// Arrives reports whether a push with a key brings pictures, and how long ago its first keyframe came.
+// burstWithin is how long a push is watched before its age is told, since it may open with seconds of pictures at once.
+const burstWithin = 300 * time.Millisecond
+
+// Arrives reports whether a push with a key brings pictures, and how long ago its first keyframe was due, going by its newest picture.
 func (c *Client) Arrives(key gateway.Digest) (age time.Duration, arrives bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	all, _ := c.noticesOf(key)
 	for _, n := range all {
-		if n.Sender.Ended == "" && n.Silent < answerWithin {
-			age = max(age, n.Age)
+		if n.Sender.Ended == "" && n.Silent < answerWithin && n.Age-n.Unheard >= burstWithin {
+			age = max(age, n.Age+n.Ahead)
 		}
 	}
 	return age, age > 0

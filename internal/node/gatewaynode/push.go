@@ -47,6 +47,7 @@ type push struct {
 	sender  gateway.Sender
 	readyAt time.Time     // when its first items were logged
 	resumed time.Duration // see gateway.Notice
+	ahead   time.Duration // likewise
 	items   recent[[]gateway.Item]
 	feeds   map[timeline.Ratio]*feed // for each rate that an encoder has asked for
 	grew    chan struct{}            // closed, and replaced, at each change
@@ -86,14 +87,15 @@ func (p *push) passOn(received int) error {
 		p.announce(p.key)
 	}
 	if played > 0 {
+		p.played += played
+		p.dueAt = now.Add(max(p.dueAt.Sub(now), -maxBehind) + played - played/clockError)
 		p.mu.Lock()
+		p.ahead = min(max(p.dueAt.Sub(now), 0), maxAhead)
 		if now.Sub(p.sender.Heard) >= gateway.YieldAfter {
 			p.resumed = now.Sub(p.readyAt)
 		}
 		p.sender.Heard, p.sender.Media = now, p.remuxer.Media()
 		p.mu.Unlock()
-		p.played += played
-		p.dueAt = now.Add(max(p.dueAt.Sub(now), -maxBehind) + played - played/clockError)
 	}
 	for owed := max(received, made); owed > 0; owed -= maxBurst {
 		if err := p.bytes.WaitN(p.ctx, min(owed, maxBurst)); err != nil {
@@ -153,7 +155,7 @@ func (p *push) finish(err error) error {
 func (p *push) notice() gateway.Notice {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	n := gateway.Notice{ID: p.id, Key: p.key, Silent: time.Since(p.sender.Heard), Resumed: p.resumed, Sender: p.sender}
+	n := gateway.Notice{ID: p.id, Key: p.key, Silent: time.Since(p.sender.Heard), Resumed: p.resumed, Ahead: p.ahead, Sender: p.sender}
 	if !p.readyAt.IsZero() {
 		n.Age = max(time.Since(p.readyAt), 1)
 	}

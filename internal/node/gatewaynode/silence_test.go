@@ -26,3 +26,19 @@ func TestALostGatewayIsNoSilenceUntilItIsGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestAPushIsAsOldAsItsOpeningBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, w := NewClient(nil), new(watch)
+		c.watches = map[peer]*watch{{name: "a"}: w}
+		c.hear(t.Context(), w, []gateway.Notice{{ID: "push", Key: school.Key, Age: 1}})
+		time.Sleep(time.Second)
+		if age, arrives := c.Arrives(school.Key); arrives {
+			t.Errorf("by a notice from before its burst, it is %v old", age)
+		}
+		c.hear(t.Context(), w, []gateway.Notice{{ID: "push", Key: school.Key, Age: time.Second, Ahead: 4 * time.Second}})
+		if age, _ := c.Arrives(school.Key); age != 5*time.Second {
+			t.Errorf("it is %v old", age)
+		}
+	})
+}

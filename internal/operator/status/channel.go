@@ -71,6 +71,7 @@ func channels(c *config.Cluster, got answers, at time.Time) []Channel {
 		all[i] = judgeChannel(ch, votes[ch.Name], listings[ch.Name], at)
 		all[i].weighSites(c, ch, got, links, votes[ch.Name], listings[ch.Name], held[ch.Name])
 		all[i].countHeirs(c, ch, got, held[ch.Name])
+		all[i].checkTime(c, votes[ch.Name])
 		all[i].checkAbstention(ch, got, votes[ch.Name])
 		all[i].checkInput(ch, votes[ch.Name], listings[ch.Name])
 		all[i].Inputs = inputs[ch.Name]
@@ -90,6 +91,15 @@ func (c *Channel) checkAbstention(ch *config.Channel, got answers, votes []vote)
 	i := slices.IndexFunc(votes, func(v vote) bool { return got.stores[v.node].said.AwaitsWitness })
 	if i >= 0 && c.State == Starting && c.Live > ch.First+ch.Slots(maxTrail) {
 		c.worsen(Late, "nothing is listed yet, and %s holds slots back; `lockstep recover` says what they need", votes[i].node)
+	}
+}
+
+// checkTime finds a channel that has kept the time from before a correction of the hosts' clocks.
+func (c *Channel) checkTime(cluster *config.Cluster, votes []vote) {
+	most := max(cluster.MaxSourceSkew, config.DefaultMaxSourceSkew)
+	far := slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return !v.Voting || v.SourceOffset.Abs() <= most })
+	if len(far) >= 2 && !c.ended {
+		c.worsen(Late, "its time is off by %v, and so is all that is scheduled on it; end it, and book it under a new name", far[0].SourceOffset.Abs().Round(time.Second))
 	}
 }
 

@@ -119,6 +119,9 @@ func TestEachTroubleIsNamed(t *testing.T) {
 		}, Degraded, "such as ch001, that too few archives hold; get south archiving"},
 		{func(g answers) { g.stores["b-1"].said.LostState = true }, Degraded, "lost its disk"},
 		{func(g answers) { g.stores["b-1"].said.ConfigRefusal = "line 3\x1b[2J" }, Degraded, "refused the cluster file: line 3 [2J"},
+		{func(g answers) {
+			g.stores["a-1"].said.Channels[0].SourceOffset, g.stores["b-1"].said.Channels[0].SourceOffset = -time.Hour, -time.Hour
+		}, Late, "its time is off by 1h0m0s"},
 		{func(g answers) { g.stores["b-1"].said.CertificateExpires = now.Add(time.Hour) }, Degraded, "certificate ends on 2027-01-05"},
 		{func(g answers) { g.stores["b-1"].said.Peers[2].Live = false }, Degraded, "does not hear c-1"},
 		{func(g answers) { g.stores["b-1"].said.Channels[1].Mismatched = []string{"c-1"} }, Degraded, "b has it configured unlike c-1"},
