@@ -64,10 +64,24 @@ func (ch *channel) carryOutForAnchors(do anchor.Actions) {
 	for site, m := range do.Tell {
 		if m != nil {
 			ch.Tell(ch.newestMembership().Peers[site], (*wire.Anchors)(m))
+			ch.tellOutgoing(outcome.Site(site))
 		}
 	}
 	for _, change := range do.Changes {
 		ch.s.log.Info("the voters have decided on a feed", "channel", ch.Cfg.Name, "that", change)
+	}
+}
+
+// tellOutgoing gives the decision to a site's stores that are handing the channel over. They still decide which slots a blackout hides.
+func (ch *channel) tellOutgoing(site outcome.Site) {
+	decision := ch.anchors.Decision()
+	if len(decision.Moves) == 0 {
+		return
+	}
+	for _, m := range ch.Memberships {
+		if p := m.Peers[site]; p != nil && p != ch.newestMembership().Peers[site] && m.To > ch.Slot()-outcome.PauseSlots*ch.Cfg.Slots(1) {
+			ch.Tell(p, (*wire.Anchors)(decision.Notice()))
+		}
 	}
 }
 
@@ -101,6 +115,11 @@ func (ch *channel) withUnanchored(pending [][]Slots) [][]Slots {
 }
 
 func (ch *channel) hearAnchors(p *health.Peer, m *wire.Anchors) {
+	if notice := (*anchor.Message)(m); notice.IsNotice() {
+		ch.anchors.Overhear(notice)
+		ch.tendAnchors(nil)
+		return
+	}
 	ch.tendAnchors(func(scene *anchor.Scene) {
 		if p == ch.newestMembership().Peers[p.Site] {
 			ch.anchors.Hear(p.Site, (*anchor.Message)(m), scene)

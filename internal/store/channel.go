@@ -88,7 +88,7 @@ func (s *Store) channel(id uint64) *channel {
 func (ch *channel) joinParts() {
 	s := ch.s
 	ch.keys, ch.blackouts = keyring.New(ch.Channel, &s.keys), blackouts.New(ch.Channel, &s.blackouts)
-	ch.retention.BeforeRise = ch.blackouts.Remember
+	ch.retention.BeforeRise, ch.blackouts.Anchors = ch.blackouts.Remember, &ch.anchors
 	ch.formats, ch.leases = formats.New(ch.Channel, &s.gate, ch.keys, ch.blackouts), lease.New(ch.Channel)
 	ch.comparison = comparison.New(ch.supply, &ch.anchors)
 	ch.voters = membership.New(ch.supply, ch.leases, &s.member)

@@ -15,15 +15,15 @@ import (
 	"lockstep/internal/protocol/anchor"
 )
 
-// watched is a sender, and the slot in which each of its pictures came by the channel's own time.
+// watched is a sender, and the slots in which each of its pictures came, by the channel's own time and by the clock.
 type watched struct {
 	*reconnects
-	cameIn map[int]timeline.Slot
+	cameIn map[int][]timeline.Slot
 }
 
 func watch(r *reconnects) *watched {
 	r.decideByCopies()
-	return &watched{r, map[int]timeline.Slot{}}
+	return &watched{r, map[int][]timeline.Slot{}}
 }
 
 // blackOut plans one for the slots [from, to), counted from first.
@@ -37,9 +37,18 @@ func (w *watched) send(frames int) {
 	for range frames {
 		picture := w.frame + w.a.ahead
 		if answer := w.at[0].voter.Answer(w.scene(0)); answer != nil {
-			w.cameIn[picture] = w.cfg.Segment.Into(answer.Now + frameTime/2)
+			w.cameIn[picture] = append(w.cameIn[picture], w.cfg.Segment.Into(answer.Now+frameTime/2))
 		}
+		w.noteTime(picture, w.scene(0).Host)
 		w.reconnects.send(1)
+	}
+}
+
+// noteTime adds a picture's time by the clock, unless that is so near a segment's edge that no voter can tell.
+func (w *watched) noteTime(picture int, at time.Duration) {
+	const unsure = 250 * time.Millisecond
+	if n := w.cfg.Segment.Into(at - unsure); n == w.cfg.Segment.Into(at+unsure) {
+		w.cameIn[picture] = append(w.cameIn[picture], n)
 	}
 }
 
@@ -50,14 +59,19 @@ func (w *watched) miss(frames int) {
 	w.senders = []*sender{w.a}
 }
 
+// hidden returns the slots in which a site's store puts the slate.
+func (r *reconnects) hidden(site int) span.Set[timeline.Slot] {
+	return r.at[site].voter.Decision().Moves.Hidden(r.cfg.Blackouts[0], r.cfg)
+}
+
 // leaked returns the pictures of the blackout that a site has put outside it, once for each frame that they fill.
 func (w *watched) leaked(site int) (pictures []int) {
-	blackout := w.cfg.Blackouts[0]
+	blackout, hidden := w.cfg.Blackouts[0], w.hidden(site)
 	for n, chunks := range w.at[site].copies[0] {
 		samples, _ := cmaf.Samples(bytes.Join(chunks[1:], nil), cmaf.Init{TrackID: 1})
 		for _, s := range samples {
 			picture := int(binary.BigEndian.Uint32(s.Data))
-			if !blackout.Covers(n) && w.senders[picture>>28-1] == w.a && blackout.Covers(w.cameIn[picture%(1<<28)]) {
+			if !hidden.Has(n) && w.senders[picture>>28-1] == w.a && slices.ContainsFunc(w.cameIn[picture%(1<<28)], blackout.Covers) {
 				pictures = append(pictures, picture%(1<<28))
 			}
 		}
@@ -116,8 +130,8 @@ func TestTheNewestPushAirsNothingOfABlackoutAfterIt(t *testing.T) {
 		w.leave(40, true)
 		w.send(2 * perSlot)
 		w.setStoresAway(false)
-		w.send(11 * perSlot) // a correction of drift then skips some
-		w.expectHidden(4 * perSlot)
+		w.send(11 * perSlot)
+		w.expectHidden(0)
 	})
 }
 
@@ -137,7 +151,7 @@ func TestAReconnectMovesNoPictureOutOfABlackout(t *testing.T) {
 					w.send(c.away)
 					w.setStoresAway(false)
 					w.send(7 * perSlot)
-					w.expectHidden(perSlot * (1 + c.burst/13)) // a burst after a padded segment is moved by more than one
+					w.expectHidden(0)
 				})
 			})
 		}
@@ -145,7 +159,7 @@ func TestAReconnectMovesNoPictureOutOfABlackout(t *testing.T) {
 }
 
 // No store gives anchors for a push that is over, so the encoders go by their labels.
-func TestARestartAirsNothingThatTheVotersLeftOut(t *testing.T) {
+func TestARestartAirsNothingOfABlackoutOutsideIt(t *testing.T) {
 	t.Parallel()
 	for _, absent := range []int{3, 55} { // which moves the push later, and sooner
 		atEachEdge(t, 7, 8, 1, func(t *testing.T, from, to timeline.Slot) {
@@ -165,7 +179,7 @@ func TestARestartAirsNothingThatTheVotersLeftOut(t *testing.T) {
 				w.stop(i)
 			}
 			w.send(8 * perSlot)
-			w.expectHidden(perSlot)
+			w.expectHidden(0)
 		})
 	}
 }
@@ -183,7 +197,7 @@ func TestALateFeedAirsNothingOfABlackoutAfterIt(t *testing.T) {
 				w.miss(late)
 				w.a.ahead = -late
 				w.send(8 * perSlot)
-				w.expectHidden(2 * perSlot)
+				w.expectHidden(0)
 			})
 		}
 	}
@@ -205,7 +219,7 @@ func TestAStepForwardRepeatsNothingOfABlackoutAfterIt(t *testing.T) {
 		step := drift(late)
 		late.blackOut(2, step)
 		late.send(10 * perSlot)
-		late.expectHidden(perSlot)
+		late.expectHidden(0)
 
 		planned := watch(newReconnects(t, copies))
 		planned.blackOut(2, step)
@@ -316,27 +330,54 @@ func TestABackupAirsNothingOfABlackoutOutsideIt(t *testing.T) {
 				w.send(8 * perSlot)
 				w.expect(2, 13, 16)
 				w.expectLeakWithin(0)
-				if way == "encoders restart too" && c.beside == 7 { // that ends the primary's push, so it fills its own last segment
-					w.expectOnlyFrom(1, c.beside)
-				} else if w.expect(0, c.beside, c.beside+1); way == "stores are away" {
-					w.expect(2, c.beside+1, c.beside+2)
+				for i, p := range w.at {
+					if n := first + int64(c.beside); p.copies[0][n] == nil || p.copies[0][n+1] == nil {
+						t.Errorf("site %d has a gap beside the blackout", i)
+					}
 				}
 			})
 		}
 	}
 }
 
-// expectOnlyFrom demands that every site has made a slot, with no picture of another sender.
-func (w *watched) expectOnlyFrom(sender uint32, slot int) {
-	w.t.Helper()
-	isOthers := func(s cmaf.Sample) bool { return binary.BigEndian.Uint32(s.Data)>>28 != sender }
-	for i, p := range w.at {
-		chunks := p.copies[0][first+int64(slot)]
-		if chunks == nil {
-			w.t.Fatalf("site %d has not made slot %d", i, slot)
-		}
-		if samples, _ := cmaf.Samples(bytes.Join(chunks[1:], nil), cmaf.Init{TrackID: 1}); slices.ContainsFunc(samples, isOthers) {
-			w.t.Fatalf("site %d has another sender's pictures in slot %d", i, slot)
-		}
+// While its uplink is late a picture comes well after it was sent, and neither time may be in the blackout.
+func TestAFeedThatCatchesUpAirsNothingOfABlackoutOutsideIt(t *testing.T) {
+	t.Parallel()
+	const late = 125
+	for _, kind := range feedKinds {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			atEachEdge(t, 9, 17, 2, func(t *testing.T, from, to timeline.Slot) {
+				w := watch(newFeedOf(t, kind))
+				w.blackOut(from, to)
+				w.send(4*perSlot + 17)
+				w.getLate(late, late)
+				for picture := w.frame - late; picture < 12*perSlot; picture++ {
+					w.noteTime(picture, w.cfg.Segment.Times(first)+time.Duration(picture)*frameTime)
+				}
+				w.send(12*perSlot - w.frame)
+				w.burst(late)
+				w.send(9 * perSlot)
+				w.expectHidden(0)
+				if hidden := w.hidden(0); hidden[0] < first+from-1 || hidden[len(hidden)-1] > first+to+4 {
+					t.Errorf("the slots %v are hidden", hidden)
+				}
+			})
+		})
+	}
+}
+
+func TestABlackoutIsNoLongerThanPlannedUnlessPicturesAreMoved(t *testing.T) {
+	t.Parallel()
+	w := watch(newReconnects(t, false))
+	w.blackOut(24, 26)
+	w.send(3 * perSlot)
+	w.leave(3, true)
+	w.burst(100)
+	w.send(3 * perSlot)
+	w.leave(6*perSlot, true)
+	w.send(16 * perSlot)
+	if hidden := w.hidden(0); !slices.Equal(hidden, span.Range(first+24, first+26)) {
+		t.Errorf("the slots %v are hidden, by %v", hidden, w.at[0].voter.Decision().Moves)
 	}
 }

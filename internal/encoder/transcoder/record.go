@@ -52,7 +52,7 @@ type stretch struct {
 	anchors []anchor.Anchor
 	// recalled are those that an earlier process had, if the feed conceals. They count once the stretch is over, since no store will then give it any.
 	recalled []anchor.Anchor
-	moved    time.Duration // how much later than it came it airs, if it goes by recalled anchors
+	moved    time.Duration // see leaksOf
 	// spilled says that the feed has let go of some of it for want of an anchor, and unheard that it never read those bytes' cues.
 	spilled, unheard bool
 	liveFrom         timeline.Slot // the first that is left to live runs, if it was spilled
@@ -193,7 +193,7 @@ func (p *piece) place(cfg *config.Channel) {
 		if p.stretch.next != nil { // a push that was replaced fills its last segment
 			p.label.To = cfg.Slots(cfg.SegmentFrom(p.label.To))
 		}
-		p.label.Moved = cmp.Or(p.stretch.moved, movedOver(cfg, p.stretch.anchors)).Round(time.Millisecond)
+		p.label.Moved = p.stretch.moved
 		p.label.Anchor = anchor.Anchor{From: by.From, Offset: by.Offset & (timeline.PTSWrap - 1), Series: by.Series}
 	}
 }
@@ -259,7 +259,7 @@ func (rec *recorder) setAnchors(s *stretch, anchors []anchor.Anchor) {
 			rec.placedBy = max(rec.placedBy, anchors[0].Series)
 		}
 	}
-	s.anchors, s.moved, rec.feed.unaired.reviewAt = anchors, 0, 0 // the voters' anchors leave out all that they must
+	s.anchors, s.moved, rec.feed.unaired.reviewAt = anchors, 0, 0 // the voters record how far their anchors move it
 	for _, p := range rec.pieces {
 		if p.stretch == s {
 			p.place(rec.feed.cfg)

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
@@ -93,9 +92,9 @@ func TestAPushThatWaitedForAnAnchorAirsNothingOfABlackoutOutsideIt(t *testing.T)
 		from, to                timeline.Slot
 		restartsAfter, mostLost int
 	}{
-		"aired sooner":      {234, []push{{56, 193}, {68, 91}, {11, 202}}, 11, 16, 0, 3 * perSlot},
-		"with a restart":    {234, []push{{56, 193}, {68, 91}, {11, 202}}, 11, 16, 100, 3 * perSlot},
-		"aired later":       {215, []push{{10, 300}, {40, 100}}, 5, 8, 0, perSlot},
+		"aired sooner":      {234, []push{{56, 193}, {68, 91}, {11, 202}}, 11, 16, 0, 0},
+		"with a restart":    {234, []push{{56, 193}, {68, 91}, {11, 202}}, 11, 16, 100, 0},
+		"aired later":       {215, []push{{10, 300}, {40, 100}}, 5, 8, 0, 0},
 		"within a blackout": {215, []push{{10, 300}, {40, 100}}, 3, config.Forever - first, 0, 0},
 		"after a blackout":  {215, []push{{10, 300}, {40, 100}}, 2, 4, 0, 0},
 	} {
@@ -110,7 +109,7 @@ func TestAPushThatWaitedForAnAnchorAirsNothingOfABlackoutOutsideIt(t *testing.T)
 					isHidden := func(s cmaf.Sample) bool {
 						return blackout.Covers(first + int64(cameAt[int(binary.BigEndian.Uint32(s.Data))%(1<<28)]/perSlot))
 					}
-					if !blackout.Covers(n) && slices.ContainsFunc(samples, isHidden) {
+					if !r.hidden(i).Has(n) && slices.ContainsFunc(samples, isHidden) {
 						t.Errorf("slot %d has pictures of the blackout at site %d", n-first, i)
 					}
 				}
@@ -137,6 +136,8 @@ func TestEveryPushThatIsReplacedBeforeItHasAnAnchorIsAired(t *testing.T) {
 		"three in one segment":       {func(*config.Channel) {}, 266, []push{{3, 6}, {32, 30}, {3, 77}, {0, 13}}},
 		"one after the held segment": {inTwoParts, 280, []push{{2, 14}, {7, 6}, {32, 56}}},
 		"with room that is dear":     {inTwoParts, 215, []push{{17, 35}, {63, 97}}},
+		"moved far":                  {inTwoParts, 215, []push{{10, 200}, {2, 30}}},
+		"across a blackout's end":    {func(cfg *config.Channel) { cfg.Blackouts = []config.Blackout{{From: first + 5, To: first + 8}} }, 215, []push{{10, 300}, {40, 100}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := reconnectsIn(t, c.edit)
@@ -289,16 +290,13 @@ func TestARestartOfAllEncodersAsWaitingPushesArePlacedCostsNoPicture(t *testing.
 
 func TestPushesThatWaitAreAiredHoweverManyAndHoweverFarTheyMoveTheChannel(t *testing.T) {
 	t.Parallel()
-	blackout := []config.Blackout{{From: first + 5, To: first + 8}}
 	for name, c := range map[string]struct {
 		edit       func(*config.Channel)
 		pushes     []push
 		from, upTo int // of the pictures that were sent after the first 215, the ones that the bug may cost
 	}{
-		"too many":                {func(*config.Channel) {}, slices.Repeat([]push{{45, 10}}, anchor.MaxReplaced+2), 0, 10},
-		"as the hold ends":        {inTwoParts, []push{{62, 4}, {118, 8}, {0, 8}}, 0, 4},
-		"too far":                 {inTwoParts, []push{{10, 200}, {2, 30}}, 230, 800},
-		"across a blackout's end": {func(cfg *config.Channel) { cfg.Blackouts = blackout }, []push{{10, 300}, {40, 100}}, 150, 200},
+		"too many":         {func(*config.Channel) {}, slices.Repeat([]push{{45, 10}}, anchor.MaxReplaced+2), 0, 10},
+		"as the hold ends": {inTwoParts, []push{{62, 4}, {118, 8}, {0, 8}}, 0, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := reconnectsIn(t, c.edit)
@@ -347,7 +345,7 @@ func TestPushesAirOnceAndInOrder(t *testing.T) {
 			}
 			w.send(4*perSlot + random.IntN(100))
 			w.setStoresAway(seed%4 != 0)
-			story, isFarAhead := fmt.Sprint(w.frame), false
+			story := fmt.Sprint(w.frame)
 			mayRestart := func() {
 				if random.IntN(6) == 0 {
 					story += " restart"
@@ -358,7 +356,6 @@ func TestPushesAirOnceAndInOrder(t *testing.T) {
 				absent, lasts := random.IntN([]int{10, 70, 300}[random.IntN(3)]), 3+random.IntN([]int{12, 200}[random.IntN(2)])
 				mayRestart()
 				story += fmt.Sprint(" -", absent, " +", lasts)
-				isFarAhead = isFarAhead || parts > 0 && w.ahead(0) > 2*time.Second
 				w.leave(absent, true)
 				for i, p := range w.at { // a gateway's tables come before any picture is whole
 					p.Receive(w.a.tables(w.frame+w.a.ahead-1), w.now(i))
@@ -373,13 +370,8 @@ func TestPushesAirOnceAndInOrder(t *testing.T) {
 			w.send(9 * perSlot)
 			t.Log(story)
 			w.expectInOrder(t)
-			switch {
-			case seed%5 == 0:
-				w.expectHidden(6 * perSlot)
-			case isFarAhead && len(w.lacked(0)) > 0: // the next push is then not moved to clear the one before
-				w.expectAllBut(openbug.Expect(t, "push-replaced-before-its-anchor", "are not aired"), 4*perSlot, len(w.sent)-9*perSlot)
-			default:
-				w.expectAll(0, 1, 2)
+			if w.expectAll(0, 1, 2); seed%5 == 0 {
+				w.expectLeakWithin(0)
 			}
 		})
 	}

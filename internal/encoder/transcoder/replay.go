@@ -69,7 +69,7 @@ func (t *Transcoder) reviewOwed(rec *recorder, s *stretch, lacking *trackSlots) 
 			next.owed[i] = next.owed[i].Union(s.owed[i].Minus(possible))
 		}
 	}
-	possible = possible.Minus(anchor.Leaks(t.cfg, 0, t.channelNow(), s.moved)).Minus(t.unfillable(t.channelNow()).Minus(t.turnsOf(s.input)))
+	possible = possible.Minus(leaksOf(t.cfg, s.moved))
 	if !t.cfg.Feed.HasBackup() || t.cfg.Feed.Use != "" {
 		possible = possible.Intersect(t.turnsOf(s.input))
 	}
@@ -209,7 +209,7 @@ func (t *Transcoder) newReplayFeed(p *replay, source config.FeedSource) *feed {
 	c, input := t.common, p.stretch.input
 	c.resuming, c.losingSound, c.fill = func(*feed) {}, func(*feed, *mpegts.Stream) {}, fill{}
 	c.switches = anchor.Switches{{From: math.MinInt64, Input: input.Other()}, {From: p.from, Input: input}, {From: p.until, Input: input.Other()}}
-	answer := &anchor.Answer{Number: t.follower.Decided(), Now: t.cfg.Segment.Times(p.from)}
+	answer := &anchor.Answer{Number: t.follower.Decided(), Now: t.cfg.Segment.Times(p.from), Moves: t.follower.Moves()}
 	answer.Inputs[input].Selection = t.follower.Recorded(input)
 	c.follower = anchor.NewFollower(0)
 	c.follower.Hear(answer, t.now.Mono)

@@ -137,9 +137,6 @@ func (r *Run) take(u mpegts.Unit) {
 	if in == nil || !in.begun && !u.Timed {
 		return
 	}
-	if u.Timed {
-		r.guardFill(u)
-	}
 	isSound := u.Stream.Kind == mpegts.Sound
 	if u.Timed && (u.Key || isSound) {
 		in.filler = u

@@ -54,11 +54,11 @@ func (d *Decision) setRoom(room time.Duration, s *Scene) {
 	}
 }
 
-// makeRoom is for the active input's new series. That puts pictures so much later than the channel's time would, and is a step from the anchor before.
-func (v *Voter) makeRoom(next *Decision, moved, step time.Duration, isLate bool, s *Scene) {
+// makeRoom is for the active input's new series. That puts pictures so much later than the channel's time would, and may put off those of a late feed.
+func (v *Voter) makeRoom(next *Decision, moved, putOff time.Duration, s *Scene) {
 	switch lead := v.lead(s); {
-	case isLate && step > 0: // it may yet catch up by as much
-		next.setRoom(max(next.Room, lead)+step, s)
+	case putOff > 0: // it may yet catch up by as much
+		next.setRoom(max(next.Room, lead)+putOff, s)
 	case moved > leastLead:
 		next.setRoom(lead+moved, s)
 	default:

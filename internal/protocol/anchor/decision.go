@@ -29,6 +29,8 @@ type Decision struct {
 	Planned config.FeedOffset
 	// Room is how much further ahead it may be, since pictures have been put off. See ahead.go.
 	Room time.Duration
+	// Moves say how far from when they came pictures air. See blackouts.go.
+	Moves Moves
 }
 
 // Version names a Decision.
@@ -67,8 +69,11 @@ func (d *Decision) code(c *codec.Coder) {
 	codec.Int(c, &d.Lead)
 	codec.Int(c, &d.Planned.From)
 	codeTimestamp(c, &d.Planned.Ticks)
-	if c.Later() && (c.Reading() || d.Room != 0) {
+	if c.Later() && (c.Reading() || d.Room != 0 || len(d.Moves) > 0) {
 		codec.Int(c, &d.Room)
+	}
+	if c.Later() && (c.Reading() || len(d.Moves) > 0) {
+		d.Moves.code(c)
 	}
 }
 

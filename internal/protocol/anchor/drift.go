@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lockstep/internal/outcome"
-	"lockstep/internal/plan/config"
 )
 
 // patienceForSite is how many times the usual drift is borne while a site is out of touch.
@@ -44,9 +43,6 @@ func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *S
 		last.Offset = onGrid(advanced(last.Offset, -clamped(drift, maxStep)), placed[0].Shown, s)
 	}
 	last.From = s.segmentFrom(max(now, words.reached()) + notice)
-	if slices.ContainsFunc(s.Channel.Blackouts, func(b config.Blackout) bool { return b.To == last.From }) {
-		last.From += s.Channel.Slots(1) // or proposeLeavingOut would leave that segment out
-	}
 	if hasDrifted && drift < 0 && i == v.active(s) { // it may only be getting late slowly
 		next.setRoom(next.Room+between(next.lastAnchor(i).Offset, last.Offset), s)
 	}

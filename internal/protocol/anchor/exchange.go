@@ -62,6 +62,7 @@ type Answer struct {
 	Replaced [Inputs][]Anchor
 	// Missed is how many of those pushes, from the oldest, another site may have aired by anchors that this one never had.
 	Missed [Inputs]int64
+	Moves  Moves
 }
 
 // Placement is the part of an Answer about one input.
@@ -126,7 +127,7 @@ func (a *Answer) Code(c *codec.Coder) {
 		p.Selection.code(c)
 	}
 	a.Switches.code(c)
-	hasReplaced := c.Reading() || len(a.Replaced[Primary])+len(a.Replaced[Backup]) > 0 || a.Missed != [Inputs]int64{}
+	hasReplaced := c.Reading() || len(a.Replaced[Primary])+len(a.Replaced[Backup]) > 0 || a.Missed != [Inputs]int64{} || len(a.Moves) > 0
 	if c.Later() && (hasReplaced || a.Alone || a.Waits != [Inputs]bool{}) {
 		for i := range a.Waits {
 			codec.Bool(c, &a.Waits[i])
@@ -140,6 +141,9 @@ func (a *Answer) Code(c *codec.Coder) {
 			codeAnchors(c, &a.Replaced[i])
 			codec.Int(c, &a.Missed[i])
 		}
+	}
+	if c.Later() && (c.Reading() || len(a.Moves) > 0) {
+		a.Moves.code(c)
 	}
 }
 

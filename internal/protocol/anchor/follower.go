@@ -283,6 +283,14 @@ func (f *Follower) Switches() Switches {
 	return f.answer.Switches
 }
 
+// Moves says how far from when they came pictures air.
+func (f *Follower) Moves() Moves {
+	if f.answer == nil {
+		return nil
+	}
+	return f.answer.Moves
+}
+
 // Recorded returns what the channel takes from an input, as the voters have it.
 func (f *Follower) Recorded(input Input) Selection {
 	if f.answer == nil {

@@ -23,6 +23,12 @@ type Message struct {
 	Inputs [Inputs]Sighting
 }
 
+// Notice returns a message that has just a decision. It is for a store that is handing the channel over, and so is no voter.
+func (d Decision) Notice() *Message { return &Message{Version: d.Version(), Decision: &d} }
+
+// IsNotice reports whether it is such a one.
+func (m *Message) IsNotice() bool { return m.Decision != nil && m.Clock == Clock{} }
+
 // Clock is a site's word on the time, since the channel's epoch, as its message was made.
 type Clock struct {
 	Host    time.Duration

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 )
@@ -81,11 +80,12 @@ func (v *Voter) propose(s *Scene) *Decision {
 		anchored := v.proposeSeries(&next, i, words[i], s) ||
 			i == Primary && v.proposePlanned(&next, words[i], s) ||
 			v.proposeCorrection(&next, i, words[i], s)
-		guarded, selected := v.proposeLeavingOut(&next, i, words[i], s), proposeSelection(&next, i, words[i])
-		changed = changed || anchored || guarded || selected
+		selected := proposeSelection(&next, i, words[i])
+		changed = changed || anchored || selected
 	}
 	switched, madeRoom := v.proposeSwitch(&next, words, s), v.proposeRoom(&next, s)
-	if !changed && !switched && !madeRoom {
+	moved := v.proposeMove(&next, words[v.active(s)], s)
+	if !changed && !switched && !madeRoom && !moved {
 		return nil
 	}
 	proposal := next
@@ -117,7 +117,7 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	next.Firsts[i] = earliest.First
 	began := anchor.Place(earliest.First, now)
 	unmoved := advanced(chosen.Fit, v.towardsClocks(i, s))
-	leaks, before := span.Set[timeline.Slot](nil), next.lastAnchor(i)
+	before := next.lastAnchor(i)
 	switch join := asking.join(); {
 	case join.isStated():
 		if best := words.join(); best.After > join.After { // the third site has yet to ask
@@ -126,7 +126,7 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 		// No site may have finished a slot of the new anchor's by the old one.
 		join.Free = max(join.Free, s.Channel.Segment.Times(s.slotAt(words.reached())))
 		anchor.Series += uint64(len(join.Replaced))
-		join.Free, leaks = v.anchorReplaced(next, i, anchor, unmoved, join, words, s)
+		join.Free = v.anchorReplaced(next, i, anchor, unmoved, join, words, s)
 		anchor = v.joined(next, i, anchor, join, chosen.Shown, words, s)
 	case s.Channel.Feed.Conceal: // the encoders fill the segment in which a time base begins; the other input, or none, has made the one before
 		anchor.From = max(s.Channel.SegmentStart(s.slotAt(began)), s.slotAt(words.reached())+1)
@@ -136,13 +136,16 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	if i == Primary && before.Series == 0 {
 		next.Planned = plannedAt(s.Channel, anchor.From) // none of those has fitted
 	}
-	if i == v.active(s) {
-		isLate := slices.ContainsFunc(asking, func(word Sighting) bool { return word.Lags })
-		v.makeRoom(next, between(unmoved, anchor.Offset), between(before.Offset, anchor.Offset), isLate, s)
+	moved, putOff := between(unmoved, anchor.Offset), time.Duration(0)
+	if slices.ContainsFunc(asking, func(word Sighting) bool { return word.Lags }) { // its timestamps have run on, but late
+		putOff = max(between(before.Offset, anchor.Offset), 0)
 	}
-	leaks = leaks.Union(v.leaksOfSeries(i, anchor, before, earliest.First, unmoved, asking.join(), s))
+	if i == v.active(s) {
+		v.makeRoom(next, moved, putOff, s)
+	}
+	v.noteMove(next, anchor, moved, s)
+	v.noteMove(next, anchor, putOff, s)
 	next.addAnchor(i, anchor)
-	next.leaveOut(i, leaks)
 	return true
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"lockstep/internal/base/codec"
-	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 )
 
@@ -29,8 +28,8 @@ func codeReplaced(c *codec.Coder, push *Replaced) {
 }
 
 // anchorReplaced adds the anchors of a join's pushes, but for any that would overlap another. The offset unmoved puts the newest time base where it came.
-// It returns from when they make nothing, and their leaks, which the newest must leave out too since it may share a segment with them.
-func (v *Voter) anchorReplaced(next *Decision, i Input, newest Anchor, unmoved timeline.PTS, j Join, words sightings, s *Scene) (free time.Duration, leaks span.Set[timeline.Slot]) {
+// It returns from when they make nothing.
+func (v *Voter) anchorReplaced(next *Decision, i Input, newest Anchor, unmoved timeline.PTS, j Join, words sightings, s *Scene) (free time.Duration) {
 	for n, push := range j.Replaced {
 		own, came := Join{Free: j.Free, Next: push.Shown}, Anchor{Offset: unmoved}.Place(push.Came, s.Host)
 		a := Anchor{Offset: onGrid(timeline.PTSOf(came)-push.Shown, push.Shown, s), Series: newest.Series - uint64(len(j.Replaced)-n)}
@@ -43,11 +42,11 @@ func (v *Voter) anchorReplaced(next *Decision, i Input, newest Anchor, unmoved t
 		if own.overlaps(a, s) || after.overlaps(v.joined(next, i, newest, after, j.Next, words, s), s) {
 			continue
 		}
-		j.Free, leaks = after.Free, leaks.Union(Leaks(s.Channel, came, came+push.Lasts, start-came))
+		j.Free = after.Free
+		v.noteMove(next, a, start-came, s)
 		next.addAnchor(i, a)
-		next.leaveOut(i, leaks)
 	}
-	return j.Free, leaks
+	return j.Free
 }
 
 // isForReplaced reports whether an anchor was proposed too soon to be the present time base's, so that it is that of a push which its join lists.

@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/base/codec"
@@ -65,6 +66,7 @@ type Voter struct {
 	peers     [outcome.Sites]peer
 	ballot    ballot
 	drifting  [Inputs]stopwatch
+	tooWide   stopwatch // see proposeMove
 
 	told           news
 	toldAt, newsAt time.Duration
@@ -137,7 +139,8 @@ func (v *Voter) IsBlank() bool { return v.decision.Number == 0 && !v.caughtUp &&
 
 // Leave takes the place of Step while the store is not its site's voter. Another may vote meanwhile, so this one will have to catch up.
 func (v *Voter) Leave() Actions {
-	do := Actions{Save: v.caughtUp}
+	do := Actions{Save: v.caughtUp || v.dirty}
+	v.dirty, v.changes = false, nil
 	if v.caughtUp || v.started {
 		*v = Voter{durable: durable{decision: v.decision}, version: v.version}
 	}
@@ -154,6 +157,11 @@ func (v *Voter) Hear(from outcome.Site, m *Message, s *Scene) {
 	for i := range Inputs {
 		p.marks[i] = p.marks[i].extended(m.Inputs[i].Marks)
 	}
+	v.Overhear(m)
+}
+
+// Overhear takes just the decision of a message.
+func (v *Voter) Overhear(m *Message) {
 	if m.Decision != nil && m.Decision.Version().Compare(v.version) > 0 {
 		v.learn(*m.Decision)
 	}
@@ -161,8 +169,11 @@ func (v *Voter) Hear(from outcome.Site, m *Message, s *Scene) {
 
 func (v *Voter) learn(d Decision) {
 	v.changes = append(v.changes, d.changesSince(&v.decision)...)
-	if d.Room != v.decision.Room {
+	if d.Room > v.decision.Room+leastJump { // by more than a correction of drift
 		v.room.unused = stopwatch{}
+	}
+	if !slices.Equal(d.Moves, v.decision.Moves) {
+		v.tooWide = stopwatch{}
 	}
 	v.decision, v.version = d, d.Version()
 	v.record, v.vote, v.ballot, v.dirty = paxos.Record{}, Decision{}, ballot{joining: v.ballot.joining}, true
@@ -245,7 +256,7 @@ func (v *Voter) Answer(s *Scene) *Answer {
 	if v.mayBeBehind(s) {
 		return nil
 	}
-	a := &Answer{Number: v.decision.Number, Now: v.channelTime(s), Switches: v.decision.Switches}
+	a := &Answer{Number: v.decision.Number, Now: v.channelTime(s), Switches: v.decision.Switches, Moves: v.decision.Moves}
 	a.Alone = s.Live == 0 && s.Channel.Feed.IsPushed()
 	for i := range Inputs {
 		a.Inputs[i].Selection, a.Waits[i] = v.decision.Selections[i], v.inputs[i].waits

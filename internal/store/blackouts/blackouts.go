@@ -10,9 +10,11 @@ import (
 	"slices"
 
 	"lockstep/internal/base/codec"
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/slots"
@@ -24,6 +26,8 @@ const Record uint8 = 46
 // Channel keeps slots.Channel.Blackouts up to date.
 type Channel struct {
 	*slots.Channel
+	// Anchors knows how far a feed's pictures air from when they came. It may be nil.
+	Anchors *anchor.Voter
 	reports *Reports
 
 	told     [outcome.Sites]told
@@ -106,7 +110,7 @@ func (ch *Channel) AdmitsPart(p *health.Peer, part *wire.Part) bool {
 // their ends, so that setting one changes nothing for viewers.
 func (ch *Channel) In(from, to timeline.Slot) (all []config.Blackout) {
 	for _, b := range ch.Blackouts.All {
-		if b.From < to && from < b.To {
+		if ch.hidden(b).Overlaps(from, to) {
 			b.To = config.Forever
 			all = append(all, b)
 		}
@@ -118,13 +122,21 @@ func (ch *Channel) In(from, to timeline.Slot) (all []config.Blackout) {
 func (ch *Channel) NextChange(n timeline.Slot) timeline.Slot {
 	next := config.Forever
 	for _, b := range ch.Blackouts.All {
-		if b.From > n {
-			next = min(next, b.From)
-		} else if b.To > n {
-			next = min(next, b.To)
+		for _, edge := range ch.hidden(b) {
+			if edge > n {
+				next = min(next, edge)
+			}
 		}
 	}
 	return next
+}
+
+// hidden returns a blackout's own slots, and those to which its pictures may have been moved.
+func (ch *Channel) hidden(b config.Blackout) span.Set[timeline.Slot] {
+	if ch.Anchors == nil {
+		return span.Range(b.From, b.To)
+	}
+	return ch.Anchors.Decision().Moves.Hidden(b, ch.Cfg)
 }
 
 // AppendSnapshot adds a Record, if the channel has ever had a blackout.
