@@ -63,13 +63,13 @@ func (f *feed) hearLoss(s *mpegts.Stream) {
 }
 
 // concealsStep takes the step of the decode times to a picture, and reports whether runs may go on across it.
-func (f *feed) concealsStep(step time.Duration) bool {
+func (f *feed) concealsStep(step time.Duration, next mpegts.Unit) bool {
 	if !f.conceals() {
 		return false
 	}
 	if step > mostConcealed {
 		f.concealed.lackedIn = f.current() // the keyframes after it may have moved
-		return false
+		return f.crossHole(next)
 	}
 	if frame := max(f.form.Frame, frameOf(f.grid().Rate)); skips(step, frame, frame) {
 		f.concealed.pictures += int(step.Round(frame)/frame) - 1
@@ -109,7 +109,11 @@ func (f *feed) padsFrom(n timeline.Slot, a anchor.Anchor) bool {
 
 // firstSlotOf returns the first that runs are to make from a keyframe in slot n.
 func (f *feed) firstSlotOf(n timeline.Slot, a anchor.Anchor) timeline.Slot {
-	if start := max(f.cfg.SegmentStart(n), f.madeTo); f.padsFrom(start, a) && !f.isCovered {
+	start := f.cfg.SegmentStart(n)
+	if start != f.join.returnedIn { // otherwise only a sound that went on can have made any of it
+		start = max(start, f.madeTo)
+	}
+	if f.padsFrom(start, a) && !f.isCovered {
 		n = min(n, start)
 	}
 	return max(n, a.From, f.cfg.First)

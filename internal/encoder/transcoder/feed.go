@@ -286,7 +286,7 @@ func (f *feed) unit(u mpegts.Unit, mayStartRuns bool) {
 func (f *feed) picture(u mpegts.Unit) {
 	step := mpegts.Between(f.pace.last, u.DTS)
 	jumped := f.handled.jumpsTo(u.DTS, f.eventAt, f.conceals())
-	isConcealed := f.pace.begun && !jumped && f.concealsStep(step)
+	isConcealed := f.pace.begun && !jumped && f.concealsStep(step, u)
 	jumped = jumped || f.pace.begun && step <= 0
 	bridged := f.reorder.bridges(u, &f.pace, f.grid().Rate)
 	follows := f.pace.follows(u.DTS, f.grid().Rate) || bridged

@@ -26,6 +26,7 @@ type join struct {
 	held       []*Run
 	series     uint64        // that placed it
 	returnedIn timeline.Slot // the start of the last segment that a sender's first keyframe has begun with no new anchor, or 0
+	leftIn     timeline.Slot // the one that the last sender has left short since the other input stood ready, or 0
 }
 
 func (r *Run) isHeld() bool { return slices.Contains(r.feed.join.held, r) }
@@ -66,6 +67,9 @@ func (f *feed) endPush() {
 	}
 	for _, s := range f.seams.sounds {
 		s.ledAt = 0 // no jump of the next push's pictures goes with it
+	}
+	if f.join.leftIn = 0; f.isCovered && f.conceals() && f.isEncoding() {
+		f.join.leftIn = f.firstUnread()
 	}
 	f.holdEnd()
 	f.breakOff()

@@ -115,9 +115,12 @@ func (f *feed) anchorsInFirstSlot(e extent, next anchor.Anchor, until time.Durat
 	if start+rounding < max(f.cfg.Segment.Times(next.From), f.join.Free) {
 		return nil
 	}
-	// Or it may have no anchor because it came during a blackout. The channel's time can have moved on since, by as much as the newest push.
-	from, to := f.cfg.Segment.Into(e.cameAt-f.cfg.SegmentDuration()-leap), f.cfg.Segment.Into(e.cameAt+e.lasts)
-	if slices.ContainsFunc(f.cfg.Blackouts, func(b config.Blackout) bool { return b.From <= to && from < b.To && !b.Covers(next.From) }) {
+	// The voters may have gone by another site's list, and so have recorded no move for it.
+	from, to := f.cfg.Segment.Into(e.cameAt), f.cfg.Segment.Into(e.cameAt+e.lasts)
+	leaks := func(b config.Blackout) bool {
+		return b.From <= to && from < b.To && !f.follower.Moves().Hidden(b, f.cfg).Has(next.From)
+	}
+	if slices.ContainsFunc(f.cfg.Blackouts, leaks) {
 		for _, p := range f.recorder.pieces {
 			p.label.Left = p.label.Left || p.stretch == e.stretch
 		}

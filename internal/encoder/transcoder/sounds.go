@@ -46,6 +46,9 @@ func (f *feed) hearSound(u mpegts.Unit) mpegts.Unit {
 		f.concealed.sound += missing
 		s.steadier.restart()
 	default:
+		if f.conceals() && f.hasStalled(u.Stream) {
+			f.padUpToHole(u.Stream)
+		}
 		f.say("some of the feed's sound is missing, so its tracks are short at this site", "slot", f.current(), "missing", missing.Round(time.Millisecond))
 		f.losingSound(f, u.Stream)
 		for _, r := range f.runs {

@@ -40,7 +40,10 @@ func (f *feed) resume(s *mpegts.Stream) {
 	for _, st := range f.stalls {
 		if st.stream == s {
 			f.say("the feed was held up, and is encoded again from where it stopped", "slot", st.from)
+			heardAt := f.heardAt[s]
+			f.heardAt[s] = f.now.Mono // or silence would take the place of a sound that the past has
 			f.takeUp(st.lane, st.from)
+			f.heardAt[s] = heardAt
 		}
 	}
 	f.forgetStalls(s)

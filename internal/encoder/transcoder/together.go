@@ -14,7 +14,7 @@ import (
 func (t *Transcoder) noteReadiness() {
 	for i, f := range t.feeds {
 		other := t.feeds[len(t.feeds)-1-i]
-		f.isCovered = other != f && t.cfg.Feed.Use == "" && other.clock.timed && t.now.Mono-other.clock.at < deadAfter && !t.follower.Lags(other.which)
+		f.isCovered = other != f && t.cfg.Feed.Use == "" && other.clock.timed && t.now.Mono-other.clock.at < deadAfter && !t.follower.Lags(other.which) && !other.hasLeft()
 		if other.hasMoreTracksThan(f) && f.mayYieldTo(other) {
 			f.outdoneUntil = t.now.Mono + leap
 			f.cutRuns()
@@ -22,6 +22,25 @@ func (t *Transcoder) noteReadiness() {
 			f.takeBackFrom(other)
 		}
 	}
+}
+
+func (f *feed) hasLeft() bool { return f.recorder.stretch != nil && f.recorder.stretch.isLeft }
+
+// endTogether is called as a feed's sender leaves. If the other's has just left its last slot to this one, which has brought no more
+// of the programme, the other makes that slot after all.
+func (t *Transcoder) endTogether(f *feed) {
+	t.noteReadiness()
+	other := t.feeds[len(t.feeds)-1-min(int(f.which), len(t.feeds)-1)]
+	n := other.join.leftIn
+	if other == f || !other.hasLeft() || n == 0 || f.madeTo > n || f.clock.at-other.clock.at > deadAfter {
+		return
+	}
+	f.isCovered, other.isCovered = true, false
+	f.cutRuns()
+	for l := picturesLane; int(l) < len(t.cfg.Tracks); l++ {
+		other.takeUp(l, n)
+	}
+	other.endPush()
 }
 
 func (f *feed) mayYieldTo(other *feed) bool {

@@ -140,6 +140,7 @@ func (t *Transcoder) End(at config.FeedAddress, now timeline.Instant) {
 	t.now = now
 	for _, f := range t.all() {
 		if f.source.Address == at {
+			t.endTogether(f)
 			f.endPush()
 			f.recorder.noteEnd()
 		}
