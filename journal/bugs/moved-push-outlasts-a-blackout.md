@@ -55,3 +55,21 @@ The input of the gaps in the first four such runs was in files.
 The channel's time was inferred from where earlier pictures aired. By that, nothing of a blackout aired but a slow sender's last picture. By the clock, up to 1.4 s did at 30 a second, since a copied or waiting push moves the channel's time. The fix had dropped the manual's advice to leave a margin, which is now back.
 
 What it does not cover is now among [the limits](../../docs/promises.md#blackouts). Tests pin the held picture and the backup's quarter of a second. The manual's "half a second" for a backup was no bound: voters follow an abrupt change of timing at one part in 40, so a step of 0.36 s leaked whole when the backup took over 9 s later.
+
+## Stores hide those segments
+
+Leaving segments out cost every output a gap, and went only by the channel's time. By the clock up to 1.4 s still aired, and with a channel that [stays ahead](../staying-ahead.md) that would have been 30 s.
+So the third option above has replaced the fourth. The fact that it lacked is now `Decision.Moves`: from which segment on pictures air by how many segments sooner or later than they came.
+
+A new anchor's move is recorded in the same decision. The channel's lead, its room, a backup's lead and a step forward are kept up to date for as long as the channel has a blackout.
+Stores widen each blackout by that, on its own outputs, and one that is handing the channel over is sent the decision too. A late feed's room counts, so a picture that was sent during a blackout is hidden though it arrives after.
+
+Deleted are the holes in anchors, the distance in new labels, the waiting of corrections, and the guard for copied backups. A label of 9b6c3242 that has a distance is still obeyed.
+
+**Cost.** No segment is a gap, but for one that a blackout's last picture would fill. A blackout on a channel that is over 0.25 s from the clocks is a segment longer, which is so for most copied pushes. An end "at once" is then reported as overrun.
+Until the version gate opens no move is recorded, so a moved push can leak as it did in 9b6c3242.
+
+**What it does not cover.** A lead of under 0.25 s counts as none. A picture that was sent before a blackout and held up may air before it.
+A feed that catches up with no room recorded, because it began late or was late for over ten minutes, is covered only from the next decision on. That takes some tenths of a second, or until two sites are back.
+
+**Tests.** Those of `transcoder/blackouts_test.go` now go by the clock too, and allow no lost picture but for a hole. `TestABlackoutAlsoHidesTheSlotsToWhichItsPicturesAreMoved` is the store's.

@@ -39,6 +39,7 @@ func (w *world) newEncoder(s *site) *encoder {
 
 func (e *encoder) start() {
 	e.follower, e.inputs, e.startedAt = anchor.NewFollower(e.dice.Uint32()), [anchor.Inputs]reader{}, e.trueTime()
+	e.follower.MostAhead = anchor.MostAhead(e.cluster.MaxSourceSkew)
 }
 
 func (e *encoder) stop() { e.follower = nil }

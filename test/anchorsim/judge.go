@@ -31,6 +31,7 @@ type judge struct {
 	lead          time.Duration               // by which the plan's offset puts the channel ahead of true time
 	versions      map[uint64]uint64           // the digest of each decision, by its number
 	decidedBy     map[outcome.AnchorID]uint64 // the first decision by which an encoder was given each anchor
+	noticed       uint64                      // the last decision that was sent to a store which is handing over
 	largest       int                         // message about anchors, in bytes
 }
 
@@ -107,6 +108,9 @@ func (w *world) overhear(envelope []byte) {
 		digest, known := w.versions[m.Version.Number]
 		w.expect(!known || digest == m.Version.Digest, "decision %d was made twice", m.Version.Number)
 		w.versions[m.Version.Number] = m.Version.Digest
+		if (*anchor.Message)(m).IsNotice() {
+			w.noticed = m.Version.Number
+		}
 		w.largest = max(w.largest, len(wire.Append(nil, item.Topic, m)))
 	}
 }

@@ -19,11 +19,14 @@ import (
 type watched struct {
 	*reconnects
 	cameIn map[int][]timeline.Slot
+	isHeld map[int]bool // on its way, so that it belongs before a blackout in which it only arrives
 }
 
 func watch(r *reconnects) *watched {
 	r.decideByCopies()
-	return &watched{r, map[int][]timeline.Slot{}}
+	w := &watched{r, map[int][]timeline.Slot{}, map[int]bool{}}
+	r.noteSent = w.noteSent
+	return w
 }
 
 // blackOut plans one for the slots [from, to), counted from first.
@@ -33,15 +36,17 @@ func (w *watched) blackOut(from, to timeline.Slot) {
 	w.change(func(*config.Feed) {})
 }
 
-func (w *watched) send(frames int) {
-	for range frames {
-		picture := w.frame + w.a.ahead
-		if answer := w.at[0].voter.Answer(w.scene(0)); answer != nil {
-			w.cameIn[picture] = append(w.cameIn[picture], w.cfg.Segment.Into(answer.Now+frameTime/2))
-		}
-		w.noteTime(picture, w.scene(0).Host)
-		w.reconnects.send(1)
+// noteSent also counts when a picture that was held up was sent.
+func (w *watched) noteSent(picture int, isHeld bool) {
+	now := w.scene(0).Host
+	if answer := w.at[0].voter.Answer(w.scene(0)); answer != nil {
+		w.cameIn[picture] = append(w.cameIn[picture], w.cfg.Segment.Into(answer.Now+frameTime/2))
 	}
+	w.noteTime(picture, now)
+	if w.late > 0 {
+		w.noteTime(picture, now-time.Duration(w.late)*frameTime)
+	}
+	w.isHeld[picture] = isHeld
 }
 
 // noteTime adds a picture's time by the clock, unless that is so near a segment's edge that no voter can tell.
@@ -71,6 +76,9 @@ func (w *watched) leaked(site int) (pictures []int) {
 		samples, _ := cmaf.Samples(bytes.Join(chunks[1:], nil), cmaf.Init{TrackID: 1})
 		for _, s := range samples {
 			picture := int(binary.BigEndian.Uint32(s.Data))
+			if n < blackout.From && w.isHeld[picture%(1<<28)] {
+				continue
+			}
 			if !hidden.Has(n) && w.senders[picture>>28-1] == w.a && slices.ContainsFunc(w.cameIn[picture%(1<<28)], blackout.Covers) {
 				pictures = append(pictures, picture%(1<<28))
 			}
@@ -126,7 +134,7 @@ func TestTheNewestPushAirsNothingOfABlackoutAfterIt(t *testing.T) {
 		w.send(215)
 		w.setStoresAway(true)
 		w.leave(10, true)
-		w.reconnects.send(300)
+		w.send(300)
 		w.leave(40, true)
 		w.send(2 * perSlot)
 		w.setStoresAway(false)
@@ -352,9 +360,6 @@ func TestAFeedThatCatchesUpAirsNothingOfABlackoutOutsideIt(t *testing.T) {
 				w.blackOut(from, to)
 				w.send(4*perSlot + 17)
 				w.getLate(late, late)
-				for picture := w.frame - late; picture < 12*perSlot; picture++ {
-					w.noteTime(picture, w.cfg.Segment.Times(first)+time.Duration(picture)*frameTime)
-				}
 				w.send(12*perSlot - w.frame)
 				w.burst(late)
 				w.send(9 * perSlot)

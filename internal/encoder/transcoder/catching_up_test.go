@@ -1,7 +1,9 @@
 package transcoder_test
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -29,6 +31,7 @@ func (r *reconnects) getLate(by, over int) {
 		r.run(0, r.frame+1)
 		r.senders = []*sender{r.a}
 		r.a.ahead--
+		r.late++
 	}
 }
 
@@ -189,6 +192,101 @@ func TestAFeedThatStopsBeforeTheEndIsNotAwaitedForLong(t *testing.T) {
 		}
 		if !r.at[0].Finished() {
 			t.Errorf("the input is held; its sender has hung up: %v", hangsUp)
+		}
+	}
+}
+
+var uplinkSeeds = flag.Uint64("uplink-seeds", 9, "how many histories TestEveryPictureOfAPoorUplinkAirsAndNoneOutsideItsBlackout plays")
+
+// An uplink gets late and catches up at any pace, stalls, and leaves holes, and its sender reconnects and opens with a burst.
+func TestEveryPictureOfAPoorUplinkAirsAndNoneOutsideItsBlackout(t *testing.T) {
+	t.Parallel()
+	for seed := range *uplinkSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, kind := rand.New(rand.NewPCG(seed, 3)), feedKinds[seed%3]
+			w := watch(newFeedOf(t, kind))
+			from := int64(4 + random.IntN(16))
+			w.blackOut(from, from+int64(1+random.IntN(8)))
+			w.send(4*perSlot + random.IntN(perSlot))
+			story, holes := fmt.Sprint(kind, " ", w.cfg.Blackouts[0].From-first, "-", w.cfg.Blackouts[0].To-first), 0
+			for range 5 {
+				frames, over := 1+random.IntN(200), []int{1, 40, 300}[random.IntN(3)]
+				switch deed, late := random.IntN(4), w.late; {
+				case deed == 0 && late > 0, late > 200:
+					story += fmt.Sprintf(", catches up %d over %d", late, over)
+					w.catchUp(late, over)
+				case deed == 1 && kind != "plain":
+					absent := random.IntN([]int{10, 200}[random.IntN(2)])
+					story += fmt.Sprintf(", is back after %d and opens with %d", absent, frames)
+					w.leave(absent, true)
+					w.burst(frames)
+				case deed == 2 && kind == "encoded" && late == 0:
+					story += fmt.Sprintf(", lacks %d", frames)
+					w.miss(frames)
+					holes++
+				default:
+					story += fmt.Sprintf(", gets %d late over %d", frames, frames+over-1)
+					w.getLate(frames, frames+over-1)
+				}
+				w.send(perSlot + random.IntN(4*perSlot))
+			}
+			w.send(10 * perSlot)
+			t.Log(story)
+			if holes > 0 { // a picture of the blackout may not fill one
+				w.expectHidden(perSlot)
+			} else {
+				w.expectHidden(0)
+			}
+		})
+	}
+}
+
+// The voters then see a time base that is already far past its first picture.
+func TestAFeedThatCatchesUpJustAsItIsFoundLateLosesNoPicture(t *testing.T) {
+	t.Parallel()
+	for _, kind := range feedKinds {
+		for _, late := range []int{100, 310} {
+			for _, lasts := range []int{26, 30, 34, 38, 42} {
+				t.Run(fmt.Sprint(kind, late, lasts), func(t *testing.T) {
+					t.Parallel()
+					r := newFeedOf(t, kind)
+					r.send(4*perSlot + 17)
+					r.getLate(late, late)
+					r.send(lasts)
+					r.burst(late)
+					r.send(11 * perSlot)
+					r.expectAll(0, 1, 2)
+				})
+			}
+		}
+	}
+}
+
+func TestWhatAChannelThatIsAheadPutsPastItsEndStaysInFiles(t *testing.T) {
+	t.Parallel()
+	const end = 14
+	for _, gained := range []int{0, 150} {
+		r := newReconnects(t, false)
+		edited := *r.cfg
+		edited.End, r.cfg = first+end, &edited
+		r.change(func(*config.Feed) {})
+		r.decideByCopies()
+		r.send(4 * perSlot)
+		r.burst(gained)
+		r.send(end*perSlot - r.frame)
+		inTime := r.sent[perSlot:]
+		r.send(3 * perSlot)
+		p := r.at[0]
+		_ = p.tape.Work(r.now(0).Wall, nil) // its folder never fails
+		aired, inFiles := p.aired(), p.picturesInFiles()
+		for _, picture := range inTime {
+			if !aired[picture] && !inFiles[picture] {
+				t.Fatalf("picture %d came before the end, and is neither aired nor in files", picture)
+			}
+		}
+		if gained == 0 && inFiles[end*perSlot] {
+			t.Error("a channel that keeps time leaves in files what came after its end")
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/encoder/tape"
 	"lockstep/internal/plan/config"
 )
 
@@ -28,6 +29,16 @@ func (t *Transcoder) Finished() bool {
 func (f *feed) mayBeHeldUp() bool {
 	isOpen := slices.ContainsFunc(f.stalls, func(st stall) bool { return st.lane == picturesLane && st.from < f.cfg.End })
 	return isOpen && f.now.Mono-f.clock.at < longestStall
+}
+
+// isPutOffPastEnd reports whether a piece came before its channel's end, and lies after it since the channel is well ahead of the clock.
+func (p *piece) isPutOffPastEnd(cfg *config.Channel) bool {
+	if cfg.End == config.Forever || !cfg.Feed.FindOffset || p.label.First == tape.None || len(p.stretch.anchors) == 0 {
+		return false
+	}
+	last, _ := p.timeOf(cfg, p.label.Last)
+	isAhead := last-p.label.Ended.Sub(cfg.Epoch) > cfg.SegmentDuration()
+	return isAhead && last >= cfg.Segment.Times(cfg.End) && p.label.Began.Before(cfg.Start(cfg.End))
 }
 
 // isInLastSegment reports whether the channel's time has reached that, or is past it.

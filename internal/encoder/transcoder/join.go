@@ -160,7 +160,7 @@ func (f *feed) partTimeBases(first mpegts.Unit) {
 func (f *feed) joinRecalled() {
 	rec := f.recorder
 	next := rec.open.Shown
-	for _, p := range slices.Backward(rec.pieces) {
+	for _, p := range rec.newestFirst {
 		switch {
 		case p.label.First == tape.None:
 		case p.stretch == rec.stretch:

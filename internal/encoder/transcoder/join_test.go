@@ -19,6 +19,15 @@ type reconnects struct {
 	*sites
 	a    *sender
 	sent []int
+
+	late     int                            // frames by which its uplink holds pictures up
+	noteSent func(picture int, isHeld bool) // may be nil
+}
+
+func (r *reconnects) note(isHeld bool) {
+	if r.sent = append(r.sent, r.frame+r.a.ahead); r.noteSent != nil {
+		r.noteSent(r.frame+r.a.ahead, isHeld)
+	}
 }
 
 func newReconnects(t *testing.T, copies bool) *reconnects {
@@ -31,7 +40,7 @@ func newReconnects(t *testing.T, copies bool) *reconnects {
 
 func (r *reconnects) send(frames int) {
 	for range frames {
-		r.sent = append(r.sent, r.frame+r.a.ahead)
+		r.note(r.late > 0)
 		r.run(0, r.frame+1)
 	}
 }
@@ -48,7 +57,7 @@ func (r *reconnects) leave(frames int, startsAnew bool) {
 func (r *reconnects) comeBack(frames int, startsAnew bool) {
 	r.senders = nil
 	r.run(0, r.frame+frames)
-	r.senders = []*sender{r.a}
+	r.senders, r.late = []*sender{r.a}, 0
 	skipped := 1000 - (r.frame+r.a.ahead)%100
 	r.a.ahead += skipped
 	if r.a.shift -= timeline.PTS(skipped * frameTicks); startsAnew {
@@ -59,7 +68,8 @@ func (r *reconnects) comeBack(frames int, startsAnew bool) {
 // burst sends so many pictures at once.
 func (r *reconnects) burst(frames int) {
 	for range frames {
-		r.sent = append(r.sent, r.frame+r.a.ahead)
+		r.note(true)
+		r.late = max(r.late-1, 0)
 		packets := r.a.packets(0, r.frame+r.a.ahead)
 		for i, p := range r.at {
 			p.Transcoder.Receive(p.Addresses()[0], packets, r.now(i))

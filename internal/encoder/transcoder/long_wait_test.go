@@ -24,3 +24,25 @@ func TestAJumpLosesNoSlotThoughTheVotersStayApartForMinutes(t *testing.T) {
 		t.Errorf("so many sites made each slot: %v", whole)
 	}
 }
+
+func TestABacklogTakesNoMoreWorkAsItGrows(t *testing.T) {
+	t.Parallel()
+	r := newReconnects(t, false)
+	r.decideByCopies()
+	r.send(4 * perSlot)
+	r.setStoresAway(true)
+	r.a.stopped = [outcome.Sites]bool{false, true, true}
+	r.leave(perSlot, true)
+	walked := func(slots int) int {
+		r.send(slots * perSlot)
+		before := r.at[0].Walked()
+		r.send(20 * perSlot)
+		return r.at[0].Walked() - before
+	}
+	if short, long := walked(70), walked(200); long > short*3/2 {
+		t.Errorf("in 40 s, %d pieces are gone through with a short backlog, and %d with a long one", short, long)
+	}
+	r.setStoresAway(false)
+	r.send(50 * perSlot)
+	r.expectAll(0)
+}

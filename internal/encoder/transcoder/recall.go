@@ -35,6 +35,7 @@ func (rec *recorder) recall(found []*tape.Piece, input anchor.Input) {
 			rec.stretch.moved = cmp.Or(rec.stretch.moved, label.Moved)
 		}
 		rec.pieces = append(rec.pieces, &piece{Piece: saved, label: label, stretch: rec.stretch})
+		rec.isIndexed = false
 	}
 	// Stores are not to give up the slots of a push that has yet to ask for its anchor.
 	if f := rec.feed; f.conceals() && rec.lastRecalled() != nil && len(rec.stretch.recalled) == 0 {

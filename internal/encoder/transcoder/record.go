@@ -27,6 +27,7 @@ type recorder struct {
 	feed    *feed // nil once the plan no longer names it
 	pieces  []*piece
 	stretch *stretch // the present one
+	backlog
 	// placedBy is the newest series that any push has had.
 	placedBy uint64
 
@@ -172,6 +173,7 @@ func (rec *recorder) closePiece() {
 		}
 	}
 	rec.pieces, rec.data = append(rec.pieces, p), make([]byte, 0, len(rec.data)*9/8)
+	rec.addToIndex(p)
 	rec.open.Number++
 }
 
@@ -227,7 +229,7 @@ func (rec *recorder) takeOverFrom(next timeline.PTS) {
 		if p.stretch.next != rec.stretch || p.stretch.owed.union() != nil || p.label.Last != tape.None && mpegts.Between(next, p.label.Last) < 0 {
 			return
 		}
-		p.stretch, p.label.Stretch, p.label.Anchor = rec.stretch, rec.stretch.id, anchor.Anchor{}
+		p.stretch, p.label.Stretch, p.label.Anchor, rec.isIndexed = rec.stretch, rec.stretch.id, anchor.Anchor{}, false
 	}
 }
 
@@ -247,7 +249,8 @@ func (rec *recorder) followFeed() {
 	if i := slices.IndexFunc(rec.pieces, func(p *piece) bool { return p.stretch == s && p.label.First != tape.None }); s.spilled && i >= 0 {
 		f.follower.Extend(f.which, rec.pieces[i].label.First)
 	}
-	if f.conceals() && len(s.recalled) == 0 {
+	// Once a push has a few pieces, further ones change little of where it meets those before.
+	if isNew := rec.open.Number-s.id < 3; f.conceals() && len(s.recalled) == 0 && (isNew || rec.isDueNext(f.now.Mono)) {
 		f.joinRecalled()
 		f.stateReplaced()
 	}
@@ -265,4 +268,5 @@ func (rec *recorder) setAnchors(s *stretch, anchors []anchor.Anchor) {
 			p.place(rec.feed.cfg)
 		}
 	}
+	rec.isIndexed, rec.dueAt = false, 0
 }

@@ -241,7 +241,7 @@ func TestABriefPushAirsOnceHoweverEncodersRestart(t *testing.T) {
 		r.comeBack(c.after, true)
 		r.send(c.lasts)
 	}
-	r.expectInOrder(openbug.Expect(t, "push-replaced-before-its-anchor", "has picture"))
+	r.expectInOrder(t)
 }
 
 // Stores publish no track beside one of another anchor. A replay reads the pushes before its own, and their sound must not fill its slots.
@@ -288,7 +288,7 @@ func TestARestartOfAllEncodersAsWaitingPushesArePlacedCostsNoPicture(t *testing.
 	}
 }
 
-func TestPushesThatWaitAreAiredHoweverManyAndHoweverFarTheyMoveTheChannel(t *testing.T) {
+func TestPushesThatWaitAreAiredHoweverManyAndWheneverTheirAnchorComes(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		edit       func(*config.Channel)

@@ -154,8 +154,13 @@ func (t *Transcoder) replayFrom(rec *recorder, s *stretch, from, until timeline.
 	// A replay can begin with no part that only repeats a push's last picture, so the one before ends with a segment.
 	until = min(until, t.cfg.Slots(t.cfg.SegmentFrom(from+max(t.cfg.Segment.Into(replayLasts), 1))))
 	p := &replay{stretch: s, reads: s, from: from, until: until, clock: t.now.Mono, movedAt: t.now.Mono}
+	newest := rec.pieces[len(rec.pieces)-1]
+	isGrowing := len(rec.data) > 0 || !s.isLeft && t.now.Mono-rec.feed.receivedAt < silence
+	if s == rec.stretch && isGrowing && newest.stretch == s && newest.label.To-t.cfg.Segment.Into(2*pieceReaches)-1 <= p.until {
+		return false
+	}
 	var lead leadIn
-	for _, one := range slices.Backward(rec.pieces) {
+	for _, one := range rec.newestFirst {
 		isOwn := (one.stretch == s || len(p.pieces) > 0 && p.joins(one, t.cfg)) && one.label.From <= p.until && p.from < one.label.To
 		if isOwn && one.label.First != tape.None { // a push's tables are in the stretch before it
 			p.reads = one.stretch
@@ -166,11 +171,6 @@ func (t *Transcoder) replayFrom(rec *recorder, s *stretch, from, until timeline.
 		if isOwn {
 			lead.begin(&one.label)
 		}
-	}
-	newest := rec.pieces[len(rec.pieces)-1]
-	isGrowing := len(rec.data) > 0 || !s.isLeft && t.now.Mono-rec.feed.receivedAt < silence
-	if s == rec.stretch && isGrowing && newest.stretch == s && newest.label.To-t.cfg.Segment.Into(2*pieceReaches)-1 <= p.until {
-		return false
 	}
 	for i := range s.owed {
 		p.wanted[i] = s.owed[i].Intersect(span.Range(p.from, p.until))

@@ -144,32 +144,6 @@ func (t *Transcoder) making() (all trackSlots) {
 	return all
 }
 
-// stretches yields each that has a piece.
-func (u *unaired) stretches(yield func(*recorder, *stretch) bool) {
-	for _, rec := range u.recorders {
-		for i, p := range rec.pieces {
-			if (i == 0 || rec.pieces[i-1].stretch != p.stretch) && !yield(rec, p.stretch) {
-				return
-			}
-		}
-	}
-}
-
-// slotsOf returns those of a stretch's pieces, or with nil those of all.
-func (rec *recorder) slotsOf(s *stretch) (all slots) {
-	var from, to timeline.Slot
-	for _, p := range rec.pieces {
-		switch l := &p.label; {
-		case s != nil && p.stretch != s:
-		case from <= l.From && l.From <= to:
-			to = max(to, l.To)
-		default:
-			all, from, to = all.Union(span.Range(from, to)), l.From, l.To
-		}
-	}
-	return all.Union(span.Range(from, to))
-}
-
 // awaitsAnchor reports whether a stretch lacks one only because stores are away.
 func (t *Transcoder) awaitsAnchor(rec *recorder, s *stretch) bool {
 	isUnplaced := s == rec.stretch && s.spilled && len(s.anchors) == 0 || rec.awaits(s)
@@ -194,8 +168,13 @@ func (t *Transcoder) reviewPieces(rec *recorder, lacking, overdue, undecided *tr
 	if f := rec.feed; why == goingOn && f != nil && t.now.Mono-f.receivedAt < keepFor {
 		inUse.begin(&rec.open)
 	}
-	for i, p := range slices.Backward(rec.pieces) {
+	takesAll, oldest := why != goingOn || rec.isAllDue(t.now.Mono), len(rec.pieces)
+	for i, p := range rec.newestFirst {
 		leadsInUse, leadsSaved, leadsLeft := inUse.takes(p), saved.takes(p), left.takes(p)
+		if !takesAll && !leadsLeft && i < len(rec.pieces)-newestReviewed {
+			break
+		}
+		oldest = i
 		isOld := why == moved || p.closedAt == 0 || t.now.Mono-p.closedAt > keepFor
 		isNeeded := p.touches(lacking)
 		waits := isNeeded && why != deleted && (!isOld || p.touches(undecided) || rec.mayYetMake(p))
@@ -207,10 +186,11 @@ func (t *Transcoder) reviewPieces(rec *recorder, lacking, overdue, undecided *tr
 		if saves {
 			saved.begin(&p.label)
 		}
-		if isNeeded && !waits {
+		isLost := isNeeded && !waits || p.isPutOffPastEnd(t.cfg)
+		if isLost {
 			left.begin(&p.label)
 		}
-		p.label.Left = p.label.Left || leadsLeft || isNeeded && !waits
+		p.label.Left = p.label.Left || leadsLeft || isLost
 		if label := p.label; label.Left || saves || leadsSaved {
 			label.Left = label.Left && !waits && !leadsSaved
 			p.Save(label)
@@ -222,7 +202,10 @@ func (t *Transcoder) reviewPieces(rec *recorder, lacking, overdue, undecided *tr
 			p.Drop()
 		}
 	}
-	rec.pieces = slices.DeleteFunc(rec.pieces, func(p *piece) bool { return p == nil || p.IsGone() })
+	kept := slices.DeleteFunc(rec.pieces[oldest:], func(p *piece) bool { return p == nil || p.IsGone() })
+	if rec.pieces = rec.pieces[:oldest+len(kept)]; takesAll {
+		rec.noteAllReviewed(t.now.Mono)
+	}
 }
 
 // touches reports whether the piece has any of some slots, in a track that its input had.

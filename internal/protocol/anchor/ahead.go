@@ -1,10 +1,6 @@
 package anchor
 
-import (
-	"time"
-
-	"lockstep/internal/media/timeline"
-)
+import "time"
 
 // No picture is skipped to keep time with the hosts' clocks, unless the source's own clock is fast. A feed that catches up keeps its
 // anchor, and a push whose place is taken goes after the one before. Either puts the channel ahead of the clocks:
@@ -18,6 +14,9 @@ import (
 
 // MostAhead returns how far ahead of the clocks a channel may get in that way. Stores take no segment from beyond maxSkew.
 func MostAhead(maxSkew time.Duration) time.Duration { return min(mostAhead, maxSkew/2) }
+
+// mostRoom leaves out what the plan's offset has taken of that.
+func (d *Decision) mostRoom(s *Scene) time.Duration { return MostAhead(s.MaxSkew - 2*max(d.Lead, 0)) }
 
 // room is what a voter has seen of late that bears on Decision.Room.
 type room struct {
@@ -36,7 +35,7 @@ func (v *Voter) noteRoom(s *Scene) {
 	if r.shift = 0; v.clock.remembered {
 		r.shift = v.clock.shift
 	}
-	r.hasLept = (r.hasLept || leaps) && spare < -leastLead && v.decision.Room < MostAhead(s.MaxSkew)
+	r.hasLept = (r.hasLept || leaps) && spare < -leastLead && v.decision.Room < v.decision.mostRoom(s)
 	r.unused.note(spare > leastLead, s.Now)
 }
 
@@ -50,7 +49,7 @@ func (v *Voter) proposeRoom(next *Decision, s *Scene) bool {
 
 func (d *Decision) setRoom(room time.Duration, s *Scene) {
 	if s.Accounted {
-		d.Room = max(min(room, MostAhead(s.MaxSkew)), 0)
+		d.Room = max(min(room, d.mostRoom(s)), 0)
 	}
 }
 
@@ -58,7 +57,7 @@ func (d *Decision) setRoom(room time.Duration, s *Scene) {
 func (v *Voter) makeRoom(next *Decision, moved, putOff time.Duration, s *Scene) {
 	switch lead := v.lead(s); {
 	case putOff > 0: // it may yet catch up by as much
-		next.setRoom(max(next.Room, lead)+putOff, s)
+		next.setRoom(max(max(next.Room, lead)+putOff, lead+moved), s)
 	case moved > leastLead:
 		next.setRoom(lead+moved, s)
 	default:
@@ -66,11 +65,11 @@ func (v *Voter) makeRoom(next *Decision, moved, putOff time.Duration, s *Scene) 
 	}
 }
 
-// mayMove reports whether a push may be put so much later than it came.
+// mayMove reports whether a time base may be put so much later than it came.
 func (v *Voter) mayMove(next *Decision, i Input, by time.Duration, s *Scene) bool {
 	lead := v.lead(s)
-	isSmall := by <= s.smallMove() && lead <= next.driftLimit(i, s)
-	return isSmall || s.Accounted && lead+by <= MostAhead(s.MaxSkew)
+	isSmall := s.Channel.Feed.Conceal && by <= s.smallMove() && lead <= next.driftLimit(i, s)
+	return isSmall || s.Accounted && lead+by <= next.mostRoom(s)
 }
 
 // smallMove returns the greatest that needs no room.
@@ -79,9 +78,9 @@ func (s *Scene) smallMove() time.Duration {
 }
 
 // mayBeMoved reports whether joined can have given an anchor to a time base for which this site would ask another offset.
-func (v *Voter) mayBeMoved(a Anchor, fit timeline.PTS, s *Scene) bool {
-	moved := between(fit, a.Offset)
-	return s.Channel.Feed.Conceal && 0 < moved && moved <= s.smallMove()+s.coarseness()+v.decision.Room
+func (v *Voter) mayBeMoved(i Input, a Anchor, s *Scene) bool {
+	moved, isJoined := between(v.fit(i, s), a.Offset), s.Channel.Feed.Conceal || v.inputs[i].Join.isStated()
+	return isJoined && 0 < moved && moved <= s.smallMove()+s.coarseness()+v.decision.Room
 }
 
 // driftLimit returns how far the channel may be ahead of the clocks, beyond its room, before that is corrected. Copied pictures move by a

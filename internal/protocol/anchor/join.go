@@ -60,10 +60,10 @@ func (all sightings) join() (j Join) {
 	return j
 }
 
-// joined returns the anchor from the slot that has the join's next picture. A feed that conceals is moved later if that picture's place is taken.
+// joined returns the anchor from the slot that has the join's next picture. It is moved later if that picture's place is taken.
 func (v *Voter) joined(next *Decision, i Input, a Anchor, j Join, shown timeline.PTS, words sightings, s *Scene) Anchor {
 	overlap := j.Free - a.Place(j.Next, s.Host) - rounding
-	if s.Channel.Feed.Conceal && overlap > 0 && v.mayMove(next, i, overlap, s) {
+	if overlap > 0 && v.mayMove(next, i, overlap, s) {
 		step := max(s.coarseness(), frameOf(s.Channel))
 		a.Offset = onGrid(advanced(a.Offset, (overlap/step+1)*step), shown, s)
 	}

@@ -176,9 +176,9 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 		// The sender before was so brief that this one's timestamps nearly fit.
 	case resumes, isNear && beganAlike, miss <= leastJump/2 && !justJumped:
 		in.series = last.Series
-	case beganAlike && in.placedSeries != last.Series && v.mayBeMoved(anchor, v.fit(i, s), s):
+	case beganAlike && in.placedSeries != last.Series && v.mayBeMoved(i, anchor, s):
 		in.series = last.Series
-	case (isNear || isNew && miss <= maxDelay) && v.sharesPicturesWith(i, last.Series, s):
+	case (isNear || isNew && miss <= maxDelay+v.decision.Room) && v.sharesPicturesWith(i, last.Series, s):
 		in.series = last.Series
 	case miss <= leastJump/8 && !jumpedSince: // as at the site whose offset was chosen, so no decision is in vain
 		in.series = last.Series
@@ -270,11 +270,12 @@ func (v *Voter) sighting(i Input, s *Scene) Sighting {
 	word.Faults, word.Series, word.Lags = in.Faults, in.series, in.lags() && s.Upgraded
 	if s.Upgraded {
 		word.Join = in.Join
+		word.Join.Replaced = in.Join.Replaced[min(in.missed, len(in.Join.Replaced)):]
 	}
 	if in.faultsAt != 0 {
 		word.Spoilt = max(word.Steady-(s.Now-in.faultsAt), 0)
 	}
-	if in.waits {
+	if in.waits || in.Join.isStated() { // one that has caught up may seem much older than it is
 		word.First = in.firstWithin(WaitsFor, s)
 	}
 	if !in.Selection.Equal(v.decision.Selections[i]) {

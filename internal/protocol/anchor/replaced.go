@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"slices"
 	"time"
 
 	"lockstep/internal/base/codec"
@@ -54,9 +55,17 @@ func (in *ownInput) isForReplaced(a Anchor) bool {
 	return len(in.Join.Replaced) > 0 && decidedAt(a.Series) < in.cameAt+settleAfter/2
 }
 
-// noteMissed compares the site's list with those of peers that have placed a later push. They state theirs only until the next anchor.
+// noteMissed counts the pushes of the site's list that have had their turn. Those came before a series that is older than the present
+// time base, or are not on the lists of peers that have placed a later push. Peers state theirs only until the next anchor.
 func (v *Voter) noteMissed(i Input, s *Scene) {
 	in := &v.inputs[i]
+	for n, push := range in.Join.Replaced {
+		came := in.cameAt + between(in.Join.Next, push.Came)
+		hadItsTurn := func(a Anchor) bool { return decidedAt(a.Series) >= came+settleAfter/2 && in.isForReplaced(a) }
+		if slices.ContainsFunc(v.decision.Anchors[i], hadItsTurn) {
+			in.missed = max(in.missed, n+1)
+		}
+	}
 	for _, p := range v.current(s) {
 		if theirs := p.Inputs[i].Join; theirs.After > in.Join.After {
 			in.missed = max(in.missed, len(in.Join.Replaced)-len(theirs.Replaced))

@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/anchor"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/slots/slotstest"
@@ -144,5 +145,20 @@ func TestAStoreStillVouchesOnceTheFirstSlotsAreArchived(t *testing.T) {
 	r.LowWatermark.Below = first + 5
 	if n := r.reported(true); n != first {
 		t.Errorf("it vouches from %d", n)
+	}
+}
+
+func TestABlackoutAlsoHidesTheSlotsToWhichItsPicturesAreMoved(t *testing.T) {
+	r := newRig(t)
+	r.plan(2, []config.Blackout{{From: first + 10, To: first + 20}})
+	r.ch.Anchors = new(anchor.Voter)
+	r.ch.Anchors.Overhear(anchor.Decision{Number: 1, Moves: anchor.Moves{{From: first, Sooner: 1}, {From: first + 15, Later: 3}}}.Notice())
+	for n := first; n < first+30; n++ {
+		if isHidden := len(r.ch.In(n, n+1)) > 0; isHidden != (first+9 <= n && n < first+23) {
+			t.Errorf("slot %d is hidden: %v", n-first, isHidden)
+		}
+	}
+	if start, end := r.ch.NextChange(first), r.ch.NextChange(first+9); start != first+9 || end != first+23 {
+		t.Errorf("ranges end at %d and %d", start-first, end-first)
 	}
 }
