@@ -113,7 +113,8 @@ func (f *feed) firstSlotOf(n timeline.Slot, a anchor.Anchor) timeline.Slot {
 	if start != f.join.returnedIn { // otherwise only a sound that went on can have made any of it
 		start = max(start, f.madeTo)
 	}
-	if f.padsFrom(start, a) && !f.isCovered {
+	isFilled := f.isCovered && (f.fill.gives(f.which.Other(), start) || f.isBacked())
+	if f.padsFrom(start, a) && !isFilled {
 		n = min(n, start)
 	}
 	return max(n, a.From, f.cfg.First)

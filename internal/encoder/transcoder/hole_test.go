@@ -83,3 +83,47 @@ func TestTwoUplinksThatEndTogetherKeepTheirLastSegment(t *testing.T) {
 		}
 	}
 }
+
+// A recording has none of a segment that lacks a part.
+func TestTwoUplinksThatBeginTogetherFillTheirFirstSegment(t *testing.T) {
+	t.Parallel()
+	for _, returns := range []bool{false, true} {
+		for _, backupLater := range []int{-12, -2, 0, 2, 12} {
+			t.Run(fmt.Sprint(returns, backupLater), func(t *testing.T) {
+				t.Parallel()
+				a, b := headEnds()
+				all := newSites(t, func(f *config.Feed) { withBackup(f); conceals(f) }, a, b)
+				edited := *all.cfg
+				edited.Parts, all.cfg = 2, &edited
+				all.change(conceals)
+				if returns {
+					all.run(3, 10)
+				}
+				for input, s := range all.senders {
+					s.stop(true)
+					for i := 0; i < len(all.at) && returns; i++ {
+						all.at[i].End(all.at[i].Addresses()[input], all.now(i))
+					}
+				}
+				const begins = 9*perSlot + 20
+				for frame := begins - 12; frame <= begins+12; frame++ {
+					all.run(0, frame)
+					for input, at := range []int{begins, begins + backupLater} {
+						if s := all.senders[input]; frame == at {
+							s.ahead = 1000 - frame
+							s.stop(false)
+						}
+					}
+				}
+				all.run(14, 0)
+				for i, p := range all.at {
+					for track, copies := range p.copies[:2] {
+						if copies[first+8] == nil || copies[first+9] == nil {
+							t.Fatalf("site %d has only the parts %v of track %d\n%s", i, p.complete(track, first), track, &p.log)
+						}
+					}
+				}
+			})
+		}
+	}
+}
