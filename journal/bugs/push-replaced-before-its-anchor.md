@@ -8,7 +8,7 @@
 That covers long absences, pushes within a held segment, channels with a backup input, and a restart of all encoders. No room is made for them any more.
 
 A push may now be [moved by up to 30 s](../staying-ahead.md), and across [a blackout's edge](moved-push-outlasts-a-blackout.md).
-An encoder that had missed a brief push's anchor could air it again once the others had restarted. Its voter now passes over any push that came before an earlier series was decided.
+An encoder that had missed a brief push's anchor could air it again once the others had restarted. The voters now pass over a push that another site no longer lists, if a series has been decided since it came. Going by that series alone lost pushes whose anchors no encoder had heard.
 
 **What is left.**
 

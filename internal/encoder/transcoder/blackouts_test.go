@@ -39,7 +39,7 @@ func (w *watched) blackOut(from, to timeline.Slot) {
 // noteSent also counts when a picture that was held up was sent.
 func (w *watched) noteSent(picture int, isHeld bool) {
 	now := w.scene(0).Host
-	if answer := w.at[0].voter.Answer(w.scene(0)); answer != nil {
+	if answer := w.at[0].voter.Answer(w.scene(0)); answer != nil && !isHeld {
 		w.cameIn[picture] = append(w.cameIn[picture], w.cfg.Segment.Into(answer.Now+frameTime/2))
 	}
 	w.noteTime(picture, now)

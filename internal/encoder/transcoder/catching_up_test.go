@@ -4,9 +4,11 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 )
@@ -196,9 +198,29 @@ func TestAFeedThatStopsBeforeTheEndIsNotAwaitedForLong(t *testing.T) {
 	}
 }
 
+// troubleOneSite ends any trouble before, and returns the story of the next.
+func (r *reconnects) troubleOneSite(kind, site int) string {
+	r.setStoresAway(false)
+	r.send(perSlot / 2)
+	switch kind {
+	case 0:
+		r.stop(site)
+		r.send(2 * perSlot)
+		return fmt.Sprint(", encoder ", site, " restarts")
+	case 1:
+		r.restartStore(site)
+		return fmt.Sprint(", store ", site, " restarts")
+	case 2:
+		r.down[site] = true
+		return fmt.Sprint(", store ", site, " is away")
+	}
+	return ""
+}
+
 var uplinkSeeds = flag.Uint64("uplink-seeds", 9, "how many histories TestEveryPictureOfAPoorUplinkAirsAndNoneOutsideItsBlackout plays")
 
 // An uplink gets late and catches up at any pace, stalls, and leaves holes, and its sender reconnects and opens with a burst.
+// Meanwhile one site may have a fault.
 func TestEveryPictureOfAPoorUplinkAirsAndNoneOutsideItsBlackout(t *testing.T) {
 	t.Parallel()
 	for seed := range *uplinkSeeds {
@@ -212,6 +234,7 @@ func TestEveryPictureOfAPoorUplinkAirsAndNoneOutsideItsBlackout(t *testing.T) {
 			story, holes := fmt.Sprint(kind, " ", w.cfg.Blackouts[0].From-first, "-", w.cfg.Blackouts[0].To-first), 0
 			for range 5 {
 				frames, over := 1+random.IntN(200), []int{1, 40, 300}[random.IntN(3)]
+				story += w.troubleOneSite(random.IntN(8), random.IntN(outcome.Sites))
 				switch deed, late := random.IntN(4), w.late; {
 				case deed == 0 && late > 0, late > 200:
 					story += fmt.Sprintf(", catches up %d over %d", late, over)
@@ -231,12 +254,17 @@ func TestEveryPictureOfAPoorUplinkAirsAndNoneOutsideItsBlackout(t *testing.T) {
 				}
 				w.send(perSlot + random.IntN(4*perSlot))
 			}
+			w.setStoresAway(false)
 			w.send(10 * perSlot)
 			t.Log(story)
-			if holes > 0 { // a picture of the blackout may not fill one
-				w.expectHidden(perSlot)
-			} else {
-				w.expectHidden(0)
+			w.expectLeakWithin(0)
+			lacked := w.lacked(0)
+			for _, p := range w.at[1:] {
+				aired := p.aired()
+				lacked = slices.DeleteFunc(lacked, func(picture int) bool { return aired[picture] })
+			}
+			if len(lacked) > min(holes, 1)*perSlot { // a picture of the blackout may not fill a hole
+				t.Errorf("no site has aired %v, by %+v", inRanges(lacked), w.at[0].voter.Decision().Anchors[0])
 			}
 		})
 	}

@@ -15,9 +15,10 @@ func TestALongHoleCostsNoPictureOrSoundBesideIt(t *testing.T) {
 			t.Run(fmt.Sprint(kind, hole), func(t *testing.T) {
 				t.Parallel()
 				r := newReconnects(t, kind == "copied")
-				if kind == "in parts" {
+				switch kind {
+				case "in parts":
 					r = reconnectsIn(t, inTwoParts)
-				} else if kind == "encoded" {
+				case "encoded":
 					r.a.keyEvery = 25
 				}
 				r.send(4*perSlot + 15 + hole/300*25)

@@ -270,7 +270,6 @@ func (v *Voter) sighting(i Input, s *Scene) Sighting {
 	word.Faults, word.Series, word.Lags = in.Faults, in.series, in.lags() && s.Upgraded
 	if s.Upgraded {
 		word.Join = in.Join
-		word.Join.Replaced = in.Join.Replaced[min(in.missed, len(in.Join.Replaced)):]
 	}
 	if in.faultsAt != 0 {
 		word.Spoilt = max(word.Steady-(s.Now-in.faultsAt), 0)

@@ -123,6 +123,7 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 		if best := words.join(); best.After > join.After { // the third site has yet to ask
 			join.Replaced = newest(join.Replaced, len(best.Replaced))
 		}
+		join.Replaced = join.Replaced[next.airedElsewhere(i, join.Replaced, unmoved, asking, s):]
 		// No site may have finished a slot of the new anchor's by the old one.
 		join.Free = max(join.Free, s.Channel.Segment.Times(s.slotAt(words.reached())))
 		anchor.Series += uint64(len(join.Replaced))

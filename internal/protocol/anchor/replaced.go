@@ -55,16 +55,28 @@ func (in *ownInput) isForReplaced(a Anchor) bool {
 	return len(in.Join.Replaced) > 0 && decidedAt(a.Series) < in.cameAt+settleAfter/2
 }
 
-// noteMissed counts the pushes of the site's list that have had their turn. Those came before a series that is older than the present
-// time base, or are not on the lists of peers that have placed a later push. Peers state theirs only until the next anchor.
+// airedElsewhere counts the oldest pushes of a list that a site which asks for the same anchor has aired. It does not list them, and a
+// series has been decided since they came. The offset unmoved puts the newest time base where it came.
+func (d *Decision) airedElsewhere(i Input, pushes []Replaced, unmoved timeline.PTS, asking sightings, s *Scene) (aired int) {
+	listedByAll := len(pushes)
+	for _, word := range asking {
+		listedByAll = min(listedByAll, len(word.Join.Replaced))
+	}
+	for n, push := range pushes[:len(pushes)-listedByAll] {
+		if came := (Anchor{Offset: unmoved}).Place(push.Came, s.Host); decidedAt(d.lastAnchor(i).Series) >= came+settleAfter/2 {
+			aired = n + 1
+		}
+	}
+	return aired
+}
+
+// noteMissed compares the site's list with those of its peers. They state theirs only until the next anchor.
 func (v *Voter) noteMissed(i Input, s *Scene) {
 	in := &v.inputs[i]
-	for n, push := range in.Join.Replaced {
-		came := in.cameAt + between(in.Join.Next, push.Came)
-		hadItsTurn := func(a Anchor) bool { return decidedAt(a.Series) >= came+settleAfter/2 && in.isForReplaced(a) }
-		if slices.ContainsFunc(v.decision.Anchors[i], hadItsTurn) {
-			in.missed = max(in.missed, n+1)
-		}
+	if in.standing == Unplaced && in.isForReplaced(v.decision.lastAnchor(i)) {
+		words := v.sightings(i, s)
+		asking := slices.DeleteFunc(words.that(Unplaced), func(word Sighting) bool { return between(word.Fit, words[0].Fit).Abs() > settleAfter })
+		in.missed = max(in.missed, v.decision.airedElsewhere(i, in.Join.Replaced, words[0].Fit, asking, s))
 	}
 	for _, p := range v.current(s) {
 		if theirs := p.Inputs[i].Join; theirs.After > in.Join.After {
