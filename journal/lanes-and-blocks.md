@@ -4,7 +4,7 @@
 
 ## Lanes
 
-There are three, for live manifests, live media and rewinds. Each has its own jobs, cache, archive readers, processors and room for media.
+There are three, for live manifests, live media and rewinds. Media at a delayed edge goes with the first, since it may wait for an archive and is no rewind. Each has its own jobs, cache, archive readers, processors and room for media.
 
 | Option | Verdict |
 |---|---|

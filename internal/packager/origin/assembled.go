@@ -17,7 +17,7 @@ func (c *channel) assembled(s *state, q request, live bool, later web.Replier) w
 	ref := segments.Ref{Channel: s.Channel, Track: int(q.track), Slot: q.slot}
 	track := &s.Channel.Tracks[q.track]
 	r := recipe{channel: s.Channel, kind: segment, track: q.track, from: q.slot, slate: true, visibility: q.visibility}
-	return c.made(c.origin.past.forMedia(live), r, later, func(ctx context.Context) (body, error) {
+	return c.made(c.laneFor(s, &q), r, later, func(ctx context.Context) (body, error) {
 		return c.assemble(ctx, s.parts, q)
 	}, func(b *body) web.Response {
 		switch {

@@ -59,9 +59,9 @@ func (s *state) visibilityInWindow(q *request) visibility {
 }
 
 // onceChecked reads the record of an older slot, and then goes on with mediaSegment.
-func (c *channel) onceChecked(s *state, q request, live bool, later web.Replier) web.Response {
+func (c *channel) onceChecked(s *state, q request, later web.Replier) web.Response {
 	r := recipe{channel: s.Channel, kind: segment, track: q.track, checksFor: q.output, from: s.Channel.SegmentStart(q.slot)}
-	return c.made(c.origin.past.forMedia(live), r, later, func(ctx context.Context) (body, error) {
+	return c.made(c.laneFor(s, &q), r, later, func(ctx context.Context) (body, error) {
 		if out, err := c.filtersOut(ctx, s, &q); out || err != nil {
 			return body{bytes: []byte{byte(filtered)}}, err
 		}

@@ -47,7 +47,7 @@ func (q *request) firstSlot(ch *config.Channel) timeline.Slot {
 
 // cutSegment is mediaSegment for such a name. It finds what the name stands for, and then makes that.
 func (c *channel) cutSegment(s *state, q request, live bool, later web.Replier) web.Response {
-	name, track, in := *q.cut, &s.Channel.Tracks[q.track], c.origin.past.forMedia(live)
+	name, track, in := *q.cut, &s.Channel.Tracks[q.track], c.laneFor(s, &q)
 	q.cut = nil
 	if live && name == (manifest.CutName{From: track.Grid.Name(q.slot)}) && s.isPlain(&q) {
 		return c.mediaSegment(s, &q, later)

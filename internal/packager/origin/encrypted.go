@@ -148,21 +148,15 @@ func (c *channel) slateBody(ctx context.Context, s *state, track int, slate slat
 		coded, err = c.namedInit(ctx, s, record)
 		slate = slate.Showing(manifest.DecodedRecord(record.Digest, coded).SlatePicture)
 	}
-	var key cenc.Key
-	if err == nil && s.Channel.Encrypts(track) {
-		key, err = c.contentKey(ctx, s, track, record)
+	if err != nil || !s.Channel.Encrypts(track) {
+		return newBody(slate.Segment(n)), err
 	}
+	key, err := c.contentKey(ctx, s, track, record)
 	if err != nil {
 		return body{}, err
 	}
-	var media []byte
-	err = laneOf(ctx).processors.take(ctx, 1, func() (err error) {
-		if media = slate.Segment(n); s.Channel.Encrypts(track) {
-			media, err = cenc.Segment(media, slate.Init(), key)
-		}
-		return err
-	})
-	return newBody(media), err
+	encrypted, err := cenc.Segment(slate.Segment(n), slate.Init(), key)
+	return newBody(encrypted), err
 }
 
 // encryptedInit is initSegment for a track that is encrypted. It asks for the clear init segment, and puts the answer under

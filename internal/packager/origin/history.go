@@ -104,7 +104,11 @@ func (h history) rows(ctx context.Context, c *channel, s *state, from, to timeli
 			}
 			more = clip(shared.([]outcome.Row), n, to)
 		}
-		rows = manifest.AppendFolded(rows, more...)
+		if rows = manifest.AppendFolded(rows, more[0]); len(more) > len(s.Rows) { // so they are not the View's, and are folded already
+			rows = append(rows, more[1:]...)
+		} else {
+			rows = manifest.AppendFolded(rows, more[1:]...)
+		}
 		h.keep(key, rows)
 	}
 	return rows, nil

@@ -25,7 +25,7 @@ func cutIFrameFolder(track *config.Track, file []byte) (rest []byte, inside bool
 // entry is held, refused, expired or gone just when the segment is, and cuts the picture out of the answer.
 func (c *channel) firstFrame(s *state, whole request, later web.Replier) web.Response {
 	whole.firstFrame = false
-	cut := &cutter{c, recipe{channel: s.Channel, kind: segment, track: whole.track, from: whole.slot}, s.isLive(whole.slot), later}
+	cut := &cutter{c, recipe{channel: s.Channel, kind: segment, track: whole.track, from: whole.slot}, c.laneFor(s, &whole), later}
 	return cut.from(c.mediaSegment(s, &whole, cut))
 }
 
@@ -33,7 +33,7 @@ func (c *channel) firstFrame(s *state, whole request, later web.Replier) web.Res
 type cutter struct {
 	channel *channel
 	recipe  recipe
-	live    bool
+	lane    *lane
 	viewer  web.Replier
 }
 
@@ -47,7 +47,7 @@ func (c *cutter) from(whole web.Response) web.Response {
 	r := c.recipe
 	r.query = whole.ETag // a slate's bytes may change once
 	g := &r.channel.Tracks[r.track].Grid
-	return c.channel.made(c.channel.origin.past.forMedia(c.live), r, c.viewer, func(context.Context) (body, error) {
+	return c.channel.made(c.lane, r, c.viewer, func(context.Context) (body, error) {
 		cut := cmaf.FirstFrame
 		if r.channel.Protected() {
 			cut = cenc.FirstFrame

@@ -19,7 +19,7 @@ import (
 // lanes divides the work of making bodies. They share no queue and no memory, so live work never waits behind a rewind.
 // The bound on memory in docs/viewers.md counts on the sizes here.
 type lanes struct {
-	windows *lane // the live manifests of outputs that have their own window
+	windows *lane // the live manifests of outputs that have their own window, and media near a delayed edge, which may wait for an archive
 	live    *lane // media near the live edge
 	rewinds *lane // all else, on a quarter of the processors
 }
@@ -30,23 +30,34 @@ const (
 
 	// A lane reads rows by at most archiveReaders from the region's archive, and as many from others.
 	archiveReaders = 32
+
+	listingBytes = 64 << 20
 )
 
 func newLanes(ctx context.Context) lanes {
 	all, quarter := runtime.GOMAXPROCS(0), max(1, runtime.GOMAXPROCS(0)/4)
 	return lanes{
-		windows: newLane(ctx, laneLimits{waits: liveWaits, processors: all, made: 64 << 20, blocks: 128 << 20}),
+		windows: newLane(ctx, laneLimits{waits: liveWaits, processors: all, decoders: quarter, made: 64 << 20, media: 32 << 20, blocks: 128 << 20}),
 		live:    newLane(ctx, laneLimits{waits: liveWaits, processors: all, decoders: quarter, made: 48 << 20, media: 128 << 20}),
 		rewinds: newLane(ctx, laneLimits{waits: rewindWaits, processors: quarter, decoders: quarter, made: 64 << 20, media: 32 << 20, blocks: 16 << 20}),
 	}
 }
 
-// forMedia returns the lane of a segment.
+// forMedia returns the lane of a body that all outputs share.
 func (all *lanes) forMedia(live bool) *lane {
 	if live {
 		return all.live
 	}
 	return all.rewinds
+}
+
+// laneFor returns that of a request for a segment.
+func (c *channel) laneFor(s *state, q *request) *lane {
+	all, ch := &c.origin.past.lanes, s.Channel
+	if !s.isLive(q.slot) && s.isLive(q.slot+ch.Slots(q.output.DelayIn(ch))) {
+		return all.windows
+	}
+	return all.forMedia(s.isLive(q.slot))
 }
 
 type laneLimits struct {
@@ -65,6 +76,7 @@ type lane struct {
 
 	processors, decoders room // one for each job
 	readers, farReaders  room // likewise; the second is for what the region's own archive lacks, which may wait long for other regions
+	listings             room // in bytes, for the rows of manifests that wait for a processor
 	media, stills        room // in bytes, for cuts and assembled segments, and for thumbnails
 }
 
@@ -77,7 +89,7 @@ func newLane(ctx context.Context, limits laneLimits) *lane {
 		jobs:       flight.NewPool[recipe, body](ctx, flight.Limits{Running: 8192, Jobs: 8192, Callers: 256 << 10, Queued: limits.waits, Timeout: 20 * time.Second}),
 		processors: roomFor(int64(limits.processors)), decoders: roomFor(int64(limits.decoders)),
 		readers: roomFor(archiveReaders), farReaders: roomFor(archiveReaders),
-		media: roomFor(limits.media), stills: roomFor(limits.media / 4),
+		listings: roomFor(listingBytes), media: roomFor(limits.media), stills: roomFor(limits.media / 4),
 	}
 }
 
@@ -104,6 +116,25 @@ func (r room) take(ctx context.Context, amount int64, work func() error) error {
 		return errAbandoned
 	}
 	return work()
+}
+
+// hold is take for memory that the job has already, and would keep while it waited.
+func (r room) hold(amount int64, work func() error) error {
+	if amount = min(amount, r.size); !r.free.TryAcquire(amount) {
+		return flight.ErrShed
+	}
+	defer r.free.Release(amount)
+	return work()
+}
+
+// weightOf returns about how many bytes a listing has to itself. Its rows' choices are the history's.
+func weightOf(l *manifest.Listing) int64 {
+	const rowBytes, initBytes = 80, 96
+	rows := len(l.Earlier) + len(l.Rows)
+	if l.Stored != nil {
+		rows += len(l.Stored.Rows)
+	}
+	return int64(rows*rowBytes + len(l.Inits)*initBytes)
 }
 
 // bytesOf returns the room that some slots of a track need. A slate, or the connection of a small read, counts as leastMedia.

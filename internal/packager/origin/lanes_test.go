@@ -176,3 +176,13 @@ func TestLiveReadsAndEncryptionsHoldABoundedNumberOfBytes(t *testing.T) {
 		})
 	}
 }
+
+func TestNoCutAtADelayedEdgeWaitsForRewinds(t *testing.T) {
+	simulate(t, func(r *rig) {
+		const flood, delay = 100, 15
+		r.floodWithCuts(flood, func(c *call) web.Replier { return c })
+		r.addOutput(config.Output{Delay: delay * 2 * time.Second, Breaks: config.Breaks{Split: true}})
+		r.get(uk(fmt.Sprint("/live/news/360p/cut/", r.edge-flood-2*window, "/", r.ch.Tracks[0].Grid.Name(r.edge-delay), ".m4s"))).is(http.StatusOK)
+		r.pass(10 * time.Second)
+	})
+}

@@ -89,7 +89,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 		return c.inTurn(s, *q, later)
 	}
 	if q.thumbnail {
-		return c.thumbnail(s, *q, live, later)
+		return c.thumbnail(s, *q, later)
 	}
 	if q.cut != nil && q.cut.HasLike { // it goes by each slot's record
 		return c.cutSegment(s, *q, live, later)
@@ -98,7 +98,7 @@ func (c *channel) mediaSegment(s *state, q *request, later web.Replier) web.Resp
 	isText := s.Channel.Tracks[q.track].Kind == config.Text
 	switch {
 	case q.visibility == unchecked:
-		return c.onceChecked(s, *q, live, later)
+		return c.onceChecked(s, *q, later)
 	case q.visibility == filtered:
 		return filteredOut
 	case q.cut != nil && q.visibility == shown:

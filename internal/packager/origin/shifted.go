@@ -109,7 +109,7 @@ func (c *channel) renderInTurn(ctx context.Context, q *request, r recipe, l mani
 	if l.Form == manifest.Live && end(l.Rows)-first(l.Rows) <= shortListing {
 		err = render()
 	} else {
-		err = in.processors.take(ctx, 1, render)
+		err = in.listings.hold(weightOf(&l), func() error { return in.processors.take(ctx, 1, render) })
 	}
 	return b, err
 }

@@ -27,7 +27,7 @@ var (
 // take no job from segments, and only a few of a channel's may hold media or stand in line for a decoder.
 func (p *past) thumbnailJobs() map[*lane]*jobs {
 	pools := map[*lane]*jobs{}
-	for _, in := range []*lane{p.live, p.rewinds} {
+	for _, in := range []*lane{p.windows, p.live, p.rewinds} {
 		pools[in] = flight.NewPool[recipe, body](p.ctx, flight.Limits{
 			Running: max(2, int(in.decoders.size)), Jobs: 64, Callers: 16 << 10, Queued: in.decoders.waits, Timeout: 20 * time.Second,
 		})
@@ -47,9 +47,9 @@ func (q *request) parseThumbnail(ch *config.Channel, file []byte) *web.Response 
 }
 
 // thumbnail is mediaSegment for one.
-func (c *channel) thumbnail(s *state, q request, live bool, later web.Replier) web.Response {
+func (c *channel) thumbnail(s *state, q request, later web.Replier) web.Response {
 	r := recipe{channel: s.Channel, kind: segment, track: q.track, from: q.slot, checksFor: q.output, thumbnail: true}
-	return c.made(c.origin.past.forMedia(live), r, later, func(ctx context.Context) (body, error) {
+	return c.made(c.laneFor(s, &q), r, later, func(ctx context.Context) (body, error) {
 		b, err := c.makeThumbnail(ctx, s.stored(), &q)
 		if errors.Is(err, exec.ErrNotFound) {
 			return body{passing: true}, nil
