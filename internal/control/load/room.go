@@ -35,14 +35,15 @@ const (
 // Room answers questions about a Survey at one moment. It remembers what it has given out, so that many picks in a row do not all go to one node.
 type Room struct {
 	*Survey
-	now   time.Time
-	given map[string]Demand
-	lock  sync.Locker // the Tracker's, if it is from one
+	now    time.Time
+	given  map[string]Demand
+	toFill map[string]int64 // see Unwritten
+	lock   sync.Locker      // the Tracker's, if it is from one
 }
 
 // Room begins a round of picks.
 func (s *Survey) Room(now time.Time) *Room {
-	return &Room{Survey: s, now: now, given: map[string]Demand{}}
+	return &Room{Survey: s, now: now, given: map[string]Demand{}, toFill: map[string]int64{}}
 }
 
 // Now returns the time of the round.

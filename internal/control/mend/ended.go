@@ -18,7 +18,7 @@ func (m *Mender) DecideEnded(room *load.Room) (due []draft.Reassignment) {
 	}
 	for site := range outcome.Site(outcome.Sites) {
 		for _, store := range c.Sites[site].Stores {
-			r := relief{Mender: m, room: room, site: site, failed: store.Name, disk: map[string]int64{}}
+			r := relief{Mender: m, room: room, site: site, failed: store.Name}
 			switch n := m.nodes[store.Name]; {
 			case n == nil:
 			case store.Drain:

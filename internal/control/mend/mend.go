@@ -129,7 +129,6 @@ type relief struct {
 	site           outcome.Site
 	failed, reason string
 
-	disk  map[string]int64 // given to each store so far
 	due   []draft.Reassignment
 	short Shortage
 }
@@ -142,7 +141,6 @@ func (r *relief) run() {
 		return // with no other node there is nothing to mend with, and nothing that more room would help
 	}
 	takers := r.takers(others)
-	r.disk = map[string]int64{}
 	for _, name := range r.channels(isStore) {
 		ch := r.room.Active[name]
 		if r.paces[r.site].TokensAt(now) < 1 {
@@ -245,14 +243,12 @@ func (r *relief) pickStore(takers []string, ch *config.Channel) (string, error) 
 	need := load.StoreDemand(r.room.Nodes, ch, ch.Present(r.room.Now()))
 	roomy := slices.DeleteFunc(slices.Clone(takers), func(store string) bool {
 		n := r.nodes[store]
-		return n.Disk > 0 && float64(n.Used+r.disk[store]+need.Disk) > (1-diskReserve)*float64(n.Disk)
+		return n.Disk > 0 && float64(n.Used+r.room.Unwritten(store)+need.Disk) > (1-diskReserve)*float64(n.Disk)
 	})
 	if len(roomy) == 0 && len(takers) > 0 {
 		return "", fmt.Errorf("%s has too little free disk", takers[0])
 	}
-	store, err := r.pick(roomy, ch, need)
-	r.disk[store] += need.Disk
-	return store, err
+	return r.pick(roomy, ch, need)
 }
 
 func (r *relief) pickEncoder(takers []string, ch *config.Channel) (string, error) {

@@ -65,7 +65,6 @@ func (r *relief) leaveSlow(reason string) (due []draft.Reassignment) {
 	// A node is seldom left in one round, and each further taker would need links to all the other nodes of its channels.
 	giver := r.nodes[r.failed]
 	slices.SortStableFunc(takers, func(a, b string) int { return cmp.Compare(giver.gave[b], giver.gave[a]) })
-	r.disk = map[string]int64{}
 	excess, costs := r.excess(), r.segmentCosts(takers)
 	for _, name := range r.channels(isStore) {
 		ch, key := r.room.Active[name], move{name, r.site, isStore}

@@ -144,7 +144,7 @@ func ReadKept(items []follower.Item, since uint64) (kept Kept, err error) {
 	if err != nil {
 		return kept, err
 	}
-	spent, err := spentReceipts(items, since)
+	spent, err := spentReceipts(items, since, MaxReceipts-len(kept.Receipts))
 	kept.Receipts = append(spent, kept.Receipts...)
 	return kept, err
 }

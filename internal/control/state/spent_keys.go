@@ -56,7 +56,8 @@ func (s *contents) addSpentKeys(values map[string]Revised[any], after uint64) {
 }
 
 // spentReceipts returns one, dated since, for each key in the blocks that are newer, but for those whose own receipts are among the items.
-func spentReceipts(items []follower.Item, since uint64) (spent []*Receipt, err error) {
+// They are the newest that there is room for, oldest first, so that the log goes on forgetting keys in the order of their calls.
+func spentReceipts(items []follower.Item, since uint64, room int) (spent []*Receipt, err error) {
 	known := map[string]bool{}
 	for _, item := range items {
 		if _, key := document.SplitKey(item.Key); IsReceipt(item) && len(item.Value) > 0 {
@@ -68,12 +69,13 @@ func spentReceipts(items []follower.Item, since uint64) (spent []*Receipt, err e
 			continue
 		}
 		err = decodeItem(item, func(keys *[]string) {
-			for _, key := range *keys {
-				if !known[key] && len(spent) < MaxReceipts/2 { // the rest of the room is for whole receipts
+			for _, key := range slices.Backward(*keys) {
+				if !known[key] && len(spent) < room {
 					known[key], spent = true, append(spent, &Receipt{Key: key, Revision: since})
 				}
 			}
 		})
 	}
+	slices.Reverse(spent)
 	return spent, err
 }
