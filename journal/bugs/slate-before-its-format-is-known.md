@@ -1,10 +1,10 @@
-# A slate has another format than its track if no deciding site knows that yet (a limit)
+# A slate has another format than its track if no deciding site knows that yet (open)
 
 **Found by** model-run tests of [early gaps](early-gap-has-two-bodies.md) and [moves](slate-format-lost-at-a-move.md).
 
 **How it shows.** The track declares no format. Either no encoder has sent an init segment, or the only site that saw a change is away. Players cross the change, and ffmpeg may need `lockstep clip`.
 
-**Why no fix can exist.** Take two runs that differ only in what that encoder sends later, or sent to the absent site: H.264 in one, and HEVC in the other.
+**Why the stores cannot know.** Take two runs that differ only in what that encoder sends later, or sent to the absent site: H.264 in one, and HEVC in the other.
 The deciding sites have the same input in both until promise 5 makes them list the slate, and promise 2 then fixes its bytes. Each run needs a slate in its own codec, so one of them gets the other's.
 
 The manifest lists the slate under its own init segment, so it says what is there. A declared format is always kept. Requiring one with `slate` would refuse cluster files that work today.
@@ -22,3 +22,5 @@ The manifest lists the slate under its own init segment, so it says what is ther
 | HEVC | A new map, a Period for each codec, and both in `CODECS` while the slate is listed | Not tried in a browser. ffprobe decoded every frame of 6 s of the programme |
 
 HLS has no `EXT-X-DISCONTINUITY` at the change, so the manual still says that viewers must reload after a change of codec.
+
+**Reopened** by a model's review of the limits. A booking whose slate would have to guess can be refused, and told what to declare. That is not built. `TestASlateBeforeAnyMediaHasTheProgrammesCodec` is marked, and such a refusal would replace it.

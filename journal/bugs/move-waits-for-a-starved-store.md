@@ -1,0 +1,11 @@
+# While a site is away, a move off a starved store waits for that store (open)
+
+**Found by** a model tester, once, in the drill of [a related bug](starved-store-is-late-until-left.md). The move was committed, but the old store kept every slot until its starving ended, and channels stood still for 36 s.
+
+**In the simulator,** with two seeds each, the new store voted 19 s after the commit if the old one had 4.5 times the work that it could do, and 33 s after at 6 times. At 12 times it did not within two minutes.
+
+**Cause,** from the code. The next voter set needs two of the old three. With a site away, one is the starved store, where those messages wait behind its backlog.
+
+**Not tried.** A way past the backlog for them, and for `/status`.
+
+**Test.** `TestAMoveOffAStarvedStoreTakesEffectWhileASiteIsAway` is marked.
