@@ -86,7 +86,7 @@ func TestEachKindOfNodeRunsUnderItsUnitsFilter(t *testing.T) {
 		video.Grid, err = timeline.NewGrid(ch.Segment, rate, timeline.Ratio{}, 0)
 		rig.Must(t, err)
 		video.Bitrate, audio.Bitrate = 800_000, 96_000
-		ch.External, ch.Feed, ch.Tracks, ch.Pictures.Thumbnails = true, &inputs, []config.Track{video, audio}, true
+		ch.External, ch.Feed, ch.Tracks, ch.Thumbnails = true, &inputs, []config.Track{video, audio}, true
 		c.Source, c.ArchiveSpan, c.Regions = nil, 2, c.Regions[:1]
 	}})
 	self, err := os.Executable()
