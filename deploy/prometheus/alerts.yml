@@ -340,6 +340,11 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: 'A source is {{ $value | humanizeDuration }} from the clock of {{ $labels.instance }}.'
+      - alert: LockstepViewerCertificateExpiring
+        expr: lockstep_packager_viewer_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: warn}
+        annotations:
+          summary: 'The certificate that {{ $labels.instance }} shows to viewers ends in {{ $value | humanizeDuration }}.'
       - alert: LockstepCallerCertificateExpiring
         expr: min by (holder) (lockstep_control_caller_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warn}

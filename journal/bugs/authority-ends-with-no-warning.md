@@ -10,7 +10,7 @@ and only a rotation wrote `ca.pem`. Encoders have no metrics, so nothing warned 
 
 **Fix.** A credential ends with the path that was verified, authority included. A key is paired with its certificate that has begun and ends last. Every `certs` command puts a renewal into `ca.pem`,
 and says so if the authority itself ends within 90 days. The same key under another name, an older certificate and one that has yet to begin are refused.
-Encoders tell the members their end, stores note that of every encoder and user that calls, and a second alert goes by the first of those.
+Encoders tell the members their end, stores note that of every encoder and user that calls, and a second alert goes by the first of those. A third covers a packager's certificate for viewers.
 
 **Cost.** One lock for each handshake, and 35 bytes in each node's report.
 

@@ -105,6 +105,7 @@ var faults = []fault{
 	{"SlowNode", set("lockstep_control_slow_node_stalled_ratio", store, one)},
 	{"ControlFork", set("lockstep_control_forks", store, one)},
 	{"ClockSkew", set("lockstep_store_source_offset_max_seconds", store, "45x200")},
+	{"ViewerCertificateExpiring", set("lockstep_packager_viewer_certificate_expiry_timestamp_seconds", packager, "500000x200")},
 	{"CallerCertificateExpiring", set("lockstep_control_caller_certificate_expiry_timestamp_seconds", store, "2000000x200")},
 	{"CertificateExpiring", set("lockstep_certificate_expiry_timestamp_seconds", store, "2000000x200")},
 	{"", nil},

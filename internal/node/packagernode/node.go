@@ -5,12 +5,14 @@ package packagernode
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -76,6 +78,7 @@ type node struct {
 	lookups  *lookup.Cache // nil if the plan is fixed
 	origin   *origin.Origin
 	viewers  *web.Server
+	shown    atomic.Pointer[tls.Config] // to viewers; nil without a viewer_cert
 	secrets  secrets.Files
 	metrics  *metrics
 	standing standing

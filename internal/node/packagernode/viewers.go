@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math"
 	"net"
 	"time"
 
@@ -35,7 +36,16 @@ func (n *node) viewerTLS(ctx context.Context) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("viewer_cert and viewer_key: %w", err)
 	}
+	n.shown.Store(settings)
 	return settings, nil
+}
+
+// viewerCertificateEnd returns in POSIX seconds when viewers will refuse the certificate that is in use, or infinity if there is none.
+func (n *node) viewerCertificateEnd() float64 {
+	if settings := n.shown.Load(); settings != nil {
+		return float64(pki.PublicEnd(settings).Unix())
+	}
+	return math.Inf(1)
 }
 
 // isLoopback reports whether only this machine can reach a listener.

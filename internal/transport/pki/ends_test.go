@@ -152,3 +152,13 @@ func TestACompanysNumberDoesNotNameANewCluster(t *testing.T) {
 		t.Errorf("two clusters have the ids %v", ids)
 	}
 }
+
+func TestTheCertificateForViewersSaysWhenItEnds(t *testing.T) {
+	dir, _ := issued(t)
+	file := NodeFile(dir, OperatorName)
+	settings, err := PublicTLS(t.Context(), file, file, time.Hour, nil)
+	must(t, err)
+	if got := PublicEnd(settings); !got.Equal(load(t, dir, OperatorName).Expires()) {
+		t.Errorf("it ends on %v", got)
+	}
+}

@@ -37,3 +37,9 @@ func PublicTLS(ctx context.Context, certFile, keyFile string, every time.Duratio
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil },
 	}, nil
 }
+
+// PublicEnd returns when the certificate that a PublicTLS now shows stops being valid. Clients may not need the rest of its chain.
+func PublicEnd(settings *tls.Config) time.Time {
+	pair, _ := settings.GetCertificate(nil) // it always has one
+	return pair.Leaf.NotAfter
+}
