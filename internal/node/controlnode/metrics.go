@@ -1,10 +1,11 @@
 package controlnode
 
 import (
-	"math"
+	"cmp"
 
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/control/raftlog"
+	"lockstep/internal/transport/pki"
 )
 
 // IsMember reports whether the node has a copy of the log, or trouble with one.
@@ -31,10 +32,7 @@ func (s Status) Collect(m monitor.Samples) {
 	m.Gauge("member_troubled", "1 while this store's control member does not vote, is behind, or has trouble with its disk.", monitor.One(troubled))
 	m.Gauge("forks", "Nodes that were found to have changes which the control log has lost.", float64(forks))
 	m.Gauge("clock_step_seconds", "How far the host's clock is from this store's time, which does not follow it. 0 while they agree.", s.Time.Step.Abs().Seconds())
-	callerEnd := math.Inf(1)
-	if s.CallerEnd.Holder != "" {
-		callerEnd = float64(s.CallerEnd.At.Unix())
-	}
+	callerEnd := float64(cmp.Or(s.CallerEnd.At, pki.Never).Unix())
 	m.Gauge("caller_certificate_expiry_timestamp_seconds", "When the first credential stops working among the encoders and users that call this store.", callerEnd, "holder", s.CallerEnd.Holder)
 	unmended := 0
 	for _, shortage := range s.Mending.Shortages {

@@ -107,7 +107,7 @@ func (m *metrics) collectViewers(s monitor.Samples) {
 	web, origin, reader := &m.node.viewers.Stats, &m.node.origin.Stats, &m.node.reader.Stats
 	s.Gauge("connections", "Viewers' open connections.", float64(web.Connections.Load()))
 	s.Gauge("connection_limit", "The most connections that viewers may open.", float64(m.node.viewers.Limits.Connections))
-	s.Gauge("viewer_certificate_expiry_timestamp_seconds", "When viewer_cert stops being valid.", m.node.viewerCertificateEnd())
+	s.Gauge("viewer_certificate_expiry_timestamp_seconds", "When viewer_cert stops being valid.", float64(m.node.viewerCertificateEnd().Unix()))
 	s.Counter("refused_connections_total", "Connections over the limit.", web.Refused.Load())
 	for class := 2; class < len(web.Responses); class++ {
 		s.Counter("responses_total", "Responses to viewers.", web.Responses[class].Load(), "code", strconv.Itoa(class)+"xx")

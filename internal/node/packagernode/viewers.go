@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"math"
 	"net"
 	"time"
 
@@ -40,12 +39,12 @@ func (n *node) viewerTLS(ctx context.Context) (*tls.Config, error) {
 	return settings, nil
 }
 
-// viewerCertificateEnd returns in POSIX seconds when viewers will refuse the certificate that is in use, or infinity if there is none.
-func (n *node) viewerCertificateEnd() float64 {
+// viewerCertificateEnd returns when viewers will refuse the certificate that is in use.
+func (n *node) viewerCertificateEnd() time.Time {
 	if settings := n.shown.Load(); settings != nil {
-		return float64(pki.PublicEnd(settings).Unix())
+		return pki.PublicEnd(settings)
 	}
-	return math.Inf(1)
+	return pki.Never
 }
 
 // isLoopback reports whether only this machine can reach a listener.

@@ -128,6 +128,8 @@ const (
 	GaugePeriod = 2 * time.Second
 	// LongBlank is for how long a programme must be black, frozen or silent before operators are told.
 	LongBlank = 10 * time.Second
+	// RecordSpan is for how long a site's flawed slots are reported, so that `--can-stop` can tell an input that keeps failing.
+	RecordSpan = 2 * time.Minute
 	// HandOver is how long a peer has to say that it keeps a copy which a full disk would give up, fetching it first if need be.
 	HandOver = 3 * time.Second
 	// FlowTime is how much of a link's time may be taken by bytes that no on-time slot waits for. More

@@ -3,6 +3,7 @@ package report
 import (
 	"lockstep/internal/base/span"
 	"lockstep/internal/store/evidence"
+	"lockstep/internal/store/policy"
 	"lockstep/internal/store/supply"
 )
 
@@ -18,5 +19,5 @@ func (ch *Channel) Deliveries(spells []evidence.Spell) (all supply.Record) {
 			all = all.With(supply.Record{Flawed: span.Range(s.From, s.To)})
 		}
 	}
-	return all.From(ch.SlotAt(ch.Now() - supply.RecordSpan))
+	return all.From(ch.SlotAt(ch.Now() - policy.RecordSpan))
 }

@@ -1,14 +1,10 @@
 package supply
 
 import (
-	"time"
-
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
-
-// RecordSpan is how far back a Record goes.
-const RecordSpan = 2 * time.Minute
 
 // Record is how well a site's encoder has lately delivered. No rule of the vote reads it: it tells an operator whether the site can stand alone.
 type Record struct {
@@ -35,7 +31,7 @@ func (r Record) From(n timeline.Slot) Record {
 	return r
 }
 
-// Record returns the track's, which may go further back than RecordSpan.
+// Record returns the track's, which may go further back than policy.RecordSpan.
 func (t *Track) Record() Record { return t.record }
 
 // noteInRecord takes a slot that has been delivered, before Delivered counts it.
@@ -45,9 +41,9 @@ func (t *Track) noteInRecord(n timeline.Slot) {
 		r.Since = n
 	case n > t.delivered:
 		r.Flawed = r.Flawed.Union(span.Range(t.delivered, n))
-		*r = r.From(t.ch.SlotAt(t.ch.Now() - RecordSpan))
+		*r = r.From(t.ch.SlotAt(t.ch.Now() - policy.RecordSpan))
 	case n < t.delivered && r.Flawed.Has(n):
 		r.Flawed = r.Flawed.Minus(span.Range(n, n+1))
-		*r = r.From(t.ch.SlotAt(t.ch.Now() - RecordSpan))
+		*r = r.From(t.ch.SlotAt(t.ch.Now() - policy.RecordSpan))
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/store/policy"
 )
 
 func TestTheRecordHasTheSlotsThatWerePassedOverAndNoMoreThanItsSpan(t *testing.T) {
@@ -20,7 +21,7 @@ func TestTheRecordHasTheSlotsThatWerePassedOverAndNoMoreThanItsSpan(t *testing.T
 		r.RunTo(n + 1)
 		track.NoteDelivered(n)
 	}
-	if got := track.Record(); got.Since != 0 || len(got.Flawed) > int(RecordSpan/r.Segment)+2 {
+	if got := track.Record(); got.Since != 0 || len(got.Flawed) > int(policy.RecordSpan/r.Segment)+2 {
 		t.Errorf("after a long run of losses it has %d bounds, since %d", len(got.Flawed), got.Since)
 	}
 }

@@ -13,6 +13,9 @@ import (
 // callerKeptFor is how long a caller's end counts after it was last shown. Open connections are verified far more often.
 const callerKeptFor = 10 * time.Minute
 
+// Never is the end of a certificate that has none (RFC 5280, 4.1.2.5). Metrics give it where there is no certificate.
+var Never = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
+
 // Expires returns when this node's certificate stops being valid, or one of its intermediates, or the authority that it trusts.
 func (c *Credentials) Expires() time.Time { return c.current().until }
 
