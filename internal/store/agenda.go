@@ -62,7 +62,7 @@ func (ch *channel) handOverAged() {
 }
 
 // inPlay calls do for each open range of one age that the store is working on. do may decide it.
-// It returns the slot below which it has put some off.
+// It folds the old ranges beyond those, and returns the slot below which it has put some off.
 func (ch *channel) inPlay(a agenda.Age, do func(*track, *slots.Span)) (putOffBelow timeline.Slot) {
 	if !ch.Active() || !ch.HasOpen() {
 		return slots.BeforeAll
@@ -82,15 +82,15 @@ func (ch *channel) inPlay(a agenda.Age, do func(*track, *slots.Span)) (putOffBel
 		}
 		for _, membership := range ch.Memberships {
 			n, end := max(from, membership.From), min(to, membership.To)
-			for left := most; left > 0 && ch.Active(); left-- {
-				i := t.Open().Search(n)
-				for i < len(t.Open()) && t.Open()[i].From < end && !membership.Follows(&t.Open()[i].Val) {
-					i++
-				}
-				if i == len(t.Open()) || max(n, t.Open()[i].From) >= end {
+			left := most
+			if a == agenda.Old && t.IsFolding() && !membership.HasLivePeer() {
+				left = 1 // nothing can be decided, so the rest may as well be folded
+			}
+			for ; left > 0 && ch.Active(); left-- {
+				sp := t.NextFollowed(&membership, n, end)
+				if sp == nil {
 					break
 				}
-				sp := &t.Open()[i]
 				if sp.To > sp.From+1 || !sp.Val.HasMedia() { // no other can be split or joined
 					sp = t.rangeAt(max(n, sp.From), end)
 				}
@@ -99,6 +99,9 @@ func (ch *channel) inPlay(a agenda.Age, do func(*track, *slots.Span)) (putOffBel
 				} else {
 					sp.Val.PutOff(ch.Clock.Running())
 				}
+			}
+			if left == 0 && ch.Active() {
+				ch.comparison.Forget(t.Track, t.Fold(n, end))
 			}
 		}
 	}

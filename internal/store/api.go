@@ -43,6 +43,8 @@ type Env interface {
 	transfer.Host
 	// Release names the media files that the store still needs. The map is valid during the call.
 	Release(inUse map[uint32]bool)
+	// ReadLedger is statelog.Log.Read. It alone waits for the disk, and only for undecided slots that are long past.
+	ReadLedger(Excerpt) []byte
 }
 
 // Options is what a Store starts from.
@@ -66,6 +68,7 @@ type (
 	Write      = statelog.Write
 	Checkpoint = statelog.Checkpoint
 	Draft      = statelog.Draft
+	Excerpt    = statelog.Excerpt
 	Ledger     = statelog.Ledger
 	Saved      = statelog.Saved
 	Location   = medialog.Location

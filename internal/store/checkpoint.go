@@ -5,6 +5,7 @@ import (
 
 	"lockstep/internal/base/codec"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/store/commit"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/late"
@@ -23,6 +24,7 @@ type snapshot struct {
 	channels map[uint64]*channelRecords // the first so many of the store's list
 	followed int                        // bytes of the gathering batch that it has looked at
 	sparse   slots.SparseLedgers
+	paging   slots.Paging
 	scratch  []byte
 	whole    bool // the next write is to end it
 }
@@ -30,7 +32,7 @@ type snapshot struct {
 type channelRecords struct{ state, since []byte }
 
 func (s *Store) newSnapshot() *snapshot {
-	return &snapshot{channels: map[uint64]*channelRecords{}, sparse: s.book.SparseLedgers()}
+	return &snapshot{channels: map[uint64]*channelRecords{}, sparse: s.book.SparseLedgers(), paging: slots.Paging{ToLedger: s.gate.Writes(outcome.Accounted)}}
 }
 
 // Drafted says that the host has written the last Draft.
@@ -65,7 +67,7 @@ func (s *Store) tickCheckpoint() {
 func (shot *snapshot) take(ch *channel) (effort int) {
 	effort = ch.EmptyLedgers(shot.sparse)
 	shot.follow(ch.Commits.Records)
-	shot.scratch = ch.appendSnapshot(shot.scratch[:0])
+	shot.scratch = ch.appendSnapshot(shot.scratch[:0], &shot.paging)
 	shot.channels[ch.ID] = &channelRecords{state: slices.Clone(shot.scratch)}
 	return effort + len(shot.scratch)
 }
@@ -111,7 +113,7 @@ func (s *Store) endSnapshot() *statelog.Draft {
 		}
 		channels = append(channels, shot.channels[ch.ID].state, shot.channels[ch.ID].since)
 	}
-	d := s.book.CloseLedger()
+	d := s.book.CloseLedger(&shot.paging)
 
 	own := s.appendSelf(nil)
 	for _, p := range s.peers.All() {
@@ -127,14 +129,14 @@ func (s *Store) endSnapshot() *statelog.Draft {
 	return d
 }
 
-func (ch *channel) appendSnapshot(b []byte) []byte {
+func (ch *channel) appendSnapshot(b []byte, paging *slots.Paging) []byte {
 	b = ch.appendState(b)
 	b = ch.blackouts.AppendPast(ch.blackouts.AppendSnapshot(ch.keys.AppendSnapshot(b)))
 	if !ch.anchors.IsBlank() {
 		b = ch.appendAnchors(b)
 	}
 	for _, t := range ch.tracks {
-		b = t.AppendSnapshot(b)
+		b = t.AppendSnapshot(b, paging)
 	}
 	b = ch.cues.AppendSignals(ch.retention.AppendSnapshot(ch.report.AppendSnapshot(b)))
 	return ch.lateCopies.AppendSnapshot(b)

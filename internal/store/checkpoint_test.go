@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 )
 
 // withLargeSnapshots returns a trio whose stores each take some ten ticks over a snapshot.
@@ -41,7 +42,7 @@ func (h *host) recovered(saved Saved) string {
 	}
 	all := fmt.Appendf(nil, "position %d\n", s.history.Now.Position)
 	for _, ch := range s.channelList {
-		all = fmt.Appendf(all, "%x: %v\n", ch.ID, outcome.DigestOf(ch.appendSnapshot(nil)))
+		all = fmt.Appendf(all, "%x: %v\n", ch.ID, outcome.DigestOf(ch.appendSnapshot(nil, new(slots.Paging))))
 		for _, t := range ch.tracks {
 			for _, e := range t.Ledger() {
 				all = fmt.Appendln(all, e.From, e.To, e.Val.Choice, e.Val.Copy())

@@ -10,6 +10,8 @@ import (
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 	"lockstep/internal/store/space"
 )
 
@@ -101,6 +103,16 @@ func (s *Store) tickDisk() {
 func (ch *channel) moveLowWatermark() {
 	if ch.retention.Tend(ch.voters.End()) {
 		ch.save()
+	}
+}
+
+// hearLowWatermark takes a peer's. Each copy that it passes takes memory again, as a late copy or until the archives have vouched
+// for its slot. So channels with a folded backlog take turns. The peer says it again whenever it is asked about those slots.
+func (ch *channel) hearLowWatermark(mark outcome.Bookmark) {
+	isCrowded := len(ch.Suspects.All())+ch.LateCopies.Len() >= policy.MaxSetAside
+	isLong := slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool { return t.IsFoldedBelow(mark.Below) })
+	if !isCrowded || !isLong {
+		ch.raiseLowWatermark(mark)
 	}
 }
 

@@ -39,7 +39,7 @@ func (ch *channel) mayConfirm(f config.Former) bool {
 // lendsAny reports whether the store has, or is being sent, a copy of one of those slots whose outcome it does not know.
 func (ch *channel) lendsAny(f config.Former) bool {
 	return slices.ContainsFunc(ch.tracks, func(t *track) bool {
-		hasCopy := func(sp slots.Span) bool { return sp.Val.HasCopy() || sp.Val.InMemory }
-		return t.supply.Uploading(f.From, f.To) || slices.ContainsFunc(t.Open().Within(f.From, f.To), hasCopy)
+		hasCopy := func(sp *slots.Span) bool { return sp.Val.HasCopy() || sp.Val.InMemory }
+		return t.supply.Uploading(f.From, f.To) || t.HasRange(f.From, f.To, hasCopy)
 	})
 }

@@ -25,7 +25,7 @@ import (
 func (s *Store) load(saved Saved) error {
 	c, later := &s.commits, saved.Batches
 	if len(later) > 0 {
-		if err := s.replay(later[0], 0); err != nil {
+		if err := s.replay(later[0], 0, saved.Ledgers...); err != nil {
 			return fmt.Errorf("the votes log's snapshot: %w", err)
 		}
 		later = later[1:]
@@ -58,8 +58,8 @@ func (s *Store) load(saved Saved) error {
 	return nil
 }
 
-// replay applies records whose entries belong to the given ledger file.
-func (s *Store) replay(records []byte, file uint32) error {
+// replay applies records whose entries belong to the given ledger file. A snapshot's may name pages in others.
+func (s *Store) replay(records []byte, file uint32, ledgers ...Ledger) error {
 	c := codec.Reader(records)
 	for c.More() {
 		record := c.Buf
@@ -88,6 +88,8 @@ func (s *Store) replay(records []byte, file uint32) error {
 		case slots.OnlyInitRecord, slots.InitRecord, slots.RunInitsRecord, slots.RangeRecord, slots.EntryRecord, slots.SuspectRecord, slots.OldGapsRecord:
 			t := s.readTrack(c)
 			t.Replay(kind%commit.Framed, c, file, t.ch.retention.Archives.LedgerFrom(t.ch.LowWatermark.Below))
+		case slots.PagePlaceRecord:
+			s.readTrack(c).ReplayPage(c, ledgers)
 		case report.GapsRecord:
 			t := s.readTrack(c)
 			t.ch.report.Replay(t.Track, c)
@@ -107,7 +109,7 @@ func (s *Store) replay(records []byte, file uint32) error {
 			s.replayLate(c)
 		case scrub.DamageRecord:
 			s.scrub.CodeDamage(c)
-		default: // a later release's, or the retired kind 31; each has a length
+		default: // a page, a later release's, or the retired kind 31; each has a length
 			c.Check(kind >= commit.Framed, "a record's kind is unknown")
 		}
 		if kind >= commit.Framed {

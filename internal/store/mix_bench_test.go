@@ -1,7 +1,9 @@
 package store
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -39,6 +41,9 @@ type mix struct {
 	unread  [outcome.Sites][]Ref // spare copies that are whole
 	terms   wire.Terms
 	inits   [][]byte // by track
+
+	restarts bool // the first store's disk is kept
+	paused   bool // no region is heard
 }
 
 func newMix(tb testing.TB, channels, tracks int) *mix {
@@ -78,7 +83,10 @@ func (m *mix) run(d time.Duration) {
 	for end := m.now.Mono + d; m.now.Mono < end; {
 		m.trio.run(TickEvery)
 		for site, h := range m.hosts {
-			h.fetched, h.streamed, h.released, h.saved, m.sent = nil, nil, nil, Saved{}, nil
+			h.fetched, h.streamed, h.released, m.sent = nil, nil, nil, nil
+			if site > 0 || !m.restarts {
+				h.saved = Saved{}
+			}
 			m.settleUnread(site)
 			if m.now.Mono%StateEvery == 0 {
 				m.report(h)
@@ -130,8 +138,22 @@ func (m *mix) upload(site int, ch *config.Channel, n timeline.Slot) {
 }
 
 func (m *mix) complete(site int, ref Ref) {
-	v := outcome.Value{Digest: outcome.Digest{byte(outcome.BLAKE3), byte(site), byte(ref.Slot)}, Size: 1}
-	m.check(m.hosts[site].Complete(ref, Copy{Value: v, At: Location{First: 1, File: 1, Offset: uint32(ref.Slot)}}, m.inits[ref.Track], m.now))
+	file := uint32(ref.Slot/30 + 10)
+	at := Location{First: file, File: file, Offset: uint32(ref.Slot) * 7919 % (1 << 26)}
+	m.check(m.hosts[site].Complete(ref, Copy{Value: valueAt(site, ref), At: at}, m.inits[ref.Track], m.now))
+}
+
+// valueAt makes up that of a site's copy, cheaply. It compresses as little as a real one.
+func valueAt(site int, ref Ref) (v outcome.Value) {
+	var dice rand.PCG
+	dice.Seed(ref.Channel.ID(), uint64(ref.Slot)<<16|uint64(ref.Track<<8|site))
+	var noise [40]byte
+	for i := 0; i < len(noise); i += 8 {
+		binary.LittleEndian.PutUint64(noise[i:], dice.Uint64())
+	}
+	v.Digest, v.Checksum, v.Size = outcome.Digest(noise[:]), outcome.Checksum(noise[21:]), 1000+uint32(noise[39])
+	v.Digest[0] = byte(outcome.BLAKE3)
+	return v
 }
 
 func (m *mix) settleUnread(site int) {
@@ -168,6 +190,9 @@ func (m *mix) report(h *host) {
 
 // ask has each region ask for leases, and perhaps report its archive, which it does twice a span.
 func (m *mix) ask(h *host, channels []*config.Channel, n timeline.Slot, reports bool) {
+	if m.paused {
+		return
+	}
 	for i, region := range m.cluster.Regions {
 		var body []byte
 		for k, ch := range channels {

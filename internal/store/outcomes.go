@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"slices"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
@@ -51,10 +50,9 @@ func (t *track) learn(from, to timeline.Slot, choice outcome.Choice) {
 			t.enter(start, from, choice)
 			continue
 		}
-		for _, sp := range slices.Clone(t.Open().Within(start, from)) {
-			if membership.Follows(&sp.Val) {
-				t.enter(sp.From, sp.To, choice)
-			}
+		for sp := t.NextFollowed(membership, start, from); sp != nil; sp = t.NextFollowed(membership, start, from) {
+			start = sp.To
+			t.enter(sp.From, sp.To, choice)
 		}
 	}
 }

@@ -187,7 +187,7 @@ func (ch *channel) hearFact(message wire.Message) {
 			t.NoteOldGaps(m.Slots)
 		}
 	case *wire.LowWatermark:
-		ch.raiseLowWatermark(m.Bookmark)
+		ch.hearLowWatermark(m.Bookmark)
 	case *wire.Init:
 		if t := ch.track(m.Track); t != nil {
 			t.formats.HearInit(m)

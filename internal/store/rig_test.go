@@ -233,6 +233,16 @@ func (h *host) Write(w Write) {
 	}
 }
 
+func (h *host) ReadLedger(e Excerpt) []byte {
+	for _, ledger := range h.saved.Ledgers {
+		if ledger.Number == e.Ledger {
+			return e.In(ledger.Records)
+		}
+	}
+	h.tb.Fatalf("%s reads ledger %d, which its disk does not have", h.name, e.Ledger)
+	return nil
+}
+
 func (h *host) Fetch(f Fetch) {
 	if h.fetched = append(h.fetched, f); !h.stalled {
 		h.finishFetch(f)

@@ -104,7 +104,7 @@ func Open(o Options, now timeline.Instant) (*Store, error) {
 		return nil, fmt.Errorf("the cluster has no store named %q", o.Name)
 	}
 	s := newStore(o.Name, stores[i].Site, o.Env, now)
-	s.log, s.generalOnly = o.Log, o.GeneralOnly
+	s.log, s.generalOnly, s.book.ReadLedger = o.Log, o.GeneralOnly, o.Env.ReadLedger
 	if o.TurnIsOver != nil {
 		s.turnIsOver = o.TurnIsOver
 	}

@@ -51,7 +51,7 @@ func (t *track) rangeAt(n, limit timeline.Slot) *slots.Span {
 func (t *track) openHoles(from, to timeline.Slot) {
 	for from < to {
 		start, end := t.Ledger().Hole(from, to)
-		for start < end {
+		for start = t.FoldedUntil(start, end); start < end; start = t.FoldedUntil(start, end) {
 			start = t.rangeAt(start, end).To
 		}
 		from = end

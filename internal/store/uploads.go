@@ -67,7 +67,7 @@ func (s *Store) Begin(ref Ref, now timeline.Instant) (keep bool, err error) {
 	if e := t.Decided(n); e != nil {
 		return t.wantsDecided(n, &e.Val), nil
 	}
-	if r := t.Open().At(n); r != nil && r.Val.Own() == slots.OwnComplete {
+	if r := t.Peek(n); r != nil && r.Val.Own() == slots.OwnComplete {
 		return false, nil
 	}
 	t.supply.WatchUpload(n)

@@ -135,3 +135,6 @@ func (t tracer) Handle(_ context.Context, r slog.Record) error {
 	t.tracef("%s: %s %v", t.name, r.Message, slices.Collect(r.Attrs))
 	return nil
 }
+
+// ReadLedger is never called, since no slot stays open for long.
+func (*storeNode) ReadLedger(store.Excerpt) []byte { panic("a page is read back") }

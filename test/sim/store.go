@@ -180,6 +180,11 @@ func (s *storeNode) Write(w store.Write) {
 	})
 }
 
+func (s *storeNode) ReadLedger(e store.Excerpt) []byte {
+	s.mark("folded slots read back")
+	return s.votesLog.Read(e)
+}
+
 // workAside does what a write has left, a few writes later. A crash may come before that, or in the middle of it.
 func (s *storeNode) workAside(w store.Write, took time.Duration) {
 	if w.Switch {

@@ -96,6 +96,7 @@ func (l *incarnation) workAside(w store.Write) {
 	}
 }
 
-func (l *incarnation) Send(to string, envelope []byte) { l.node.mesh.Send(to, envelope) }
-func (l *incarnation) Write(w store.Write)             { l.writes <- w }
-func (l *incarnation) Release(inUse map[uint32]bool)   { l.node.media.Release(inUse) }
+func (l *incarnation) Send(to string, envelope []byte)   { l.node.mesh.Send(to, envelope) }
+func (l *incarnation) Write(w store.Write)               { l.writes <- w }
+func (l *incarnation) ReadLedger(e store.Excerpt) []byte { return l.disk.Read(e) }
+func (l *incarnation) Release(inUse map[uint32]bool)     { l.node.media.Release(inUse) }

@@ -76,7 +76,7 @@ func (ch *Channel) comesInTime(first timeline.Slot) bool {
 
 // mayBeGap reports whether slot n is undecided, and no copy of it is known or on its way in.
 func (ch *Channel) mayBeGap(t *slots.Track, n timeline.Slot) bool {
-	r := t.Open().At(n)
+	r := t.Peek(n)
 	return t.Awaits(n) && (r == nil || !r.Val.HasMedia()) && !ch.supply.Of(t).OnItsWay(n)
 }
 

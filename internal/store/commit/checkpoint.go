@@ -24,18 +24,24 @@ type draft struct {
 }
 
 // KeepInLedger has the next checkpoint move a record of the log to its ledger file. Snapshots leave outcomes out.
-func (g *Group) KeepInLedger(record []byte) {
+// It returns where the record will end among that file's.
+func (g *Group) KeepInLedger(record []byte) (end int64) {
 	last := len(g.ledger) - 1
 	if last < 0 || len(g.ledger[last])+len(record) > cap(g.ledger[last]) {
 		g.ledger, last = append(g.ledger, make([]byte, 0, ledgerPiece)), last+1
 	}
 	g.ledger[last] = append(g.ledger[last], record...)
+	g.ledgerSize += int64(len(record))
+	return g.ledgerSize
 }
+
+// IsInPlace reports whether the checkpoint with that ledger file is known to have replaced the log.
+func (g *Group) IsInPlace(ledger uint32) bool { return ledger < g.inPlaceBelow }
 
 // CloseLedger returns a checkpoint that lacks only its snapshot, and starts the next ledger. keep names the earlier ones that are still needed.
 func (g *Group) CloseLedger(keep []uint32) *statelog.Draft {
 	d := &statelog.Draft{Number: g.LedgerNumber, Ledger: g.ledger, Keep: keep}
-	g.ledger, g.LedgerNumber = nil, g.LedgerNumber+1
+	g.ledger, g.ledgerSize, g.LedgerNumber = nil, 0, g.LedgerNumber+1
 	return d
 }
 
@@ -84,7 +90,9 @@ func (g *Group) SwitchToDraft() {
 
 func (g *Group) switchDue() bool { return g.draft != nil && g.draft.switchDue }
 
+// endDraft is called for the write that puts a checkpoint in place.
 func (g *Group) endDraft() {
+	g.placingBelow = g.LedgerNumber
 	if g.draft != nil {
 		g.next.Freed, g.draft = append(g.next.Freed, g.draft.freed...), nil
 	}

@@ -41,9 +41,11 @@ type Group struct {
 	synced  witness.Stamp
 	ended   uint64 // writes
 
-	draft            *draft
-	ledger           [][]byte // the outcomes in the log
-	Logged, snapshot int      // bytes since the last checkpoint, and in it
+	draft                      *draft
+	ledger                     [][]byte // the outcomes in the log
+	ledgerSize                 int64
+	placingBelow, inPlaceBelow uint32 // ledger numbers, as of the write under way and of the last that has ended
+	Logged, snapshot           int    // bytes since the last checkpoint, and in it
 }
 
 type write struct {
@@ -125,6 +127,7 @@ func (g *Group) begin(stamp witness.Stamp, now time.Duration) {
 // End says that the write under way is durable, and returns what waited for it.
 func (g *Group) End() Batch {
 	done := g.writing
+	g.inPlaceBelow = g.placingBelow
 	g.writing, g.synced, g.ended = nil, done.stamp, g.ended+1
 	return done.Batch
 }

@@ -3,6 +3,7 @@
 package comparison
 
 import (
+	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/anchor"
@@ -189,6 +190,13 @@ func (ch *Channel) keepFrom() timeline.Slot {
 		}
 	}
 	return from
+}
+
+// Forget drops the evidence of slots that have been folded. This site's own is in their ranges, and peers repeat theirs with their parts.
+func (ch *Channel) Forget(t *slots.Track, folded span.Set[timeline.Slot]) {
+	for from, to := range folded.Ranges() {
+		ch.book.Forget(int(t.Index), from, to)
+	}
 }
 
 func (ch *Channel) fate(k evidence.Key) evidence.Fate {

@@ -38,7 +38,7 @@ func (ch *Channel) AddFlaws(t *slots.Track, n timeline.Slot, flaws outcome.Flaws
 // TakeLateFlaws reports whether this site's copy of the gap in slot n has any, and forgets them.
 // Evidence against the copy counts as one, since the sites' late copies come too far apart to be compared.
 func (ch *Channel) TakeLateFlaws(t *slots.Track, n timeline.Slot) bool {
-	r, noted := t.Open().At(n), ch.lastFlawed(t, ch.Site)
+	r, noted := t.Peek(n), ch.lastFlawed(t, ch.Site)
 	flawed := r != nil && r.Val.Flaws[ch.Site] != 0 || noted.Slot == n && noted.Flaws != 0
 	*noted = wire.Flawed{}
 	c := ch.caseOf(t, n)

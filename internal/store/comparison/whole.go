@@ -55,7 +55,7 @@ func (ch *Channel) pick(scene *policy.Scene, n timeline.Slot) evidence.Pick {
 var blankRange slots.Range
 
 func rangeOrBlank(t *slots.Track, n timeline.Slot) *slots.Range {
-	sp := t.Open().At(n)
+	sp := t.Peek(n)
 	if sp == nil {
 		return &blankRange
 	}

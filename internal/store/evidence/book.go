@@ -209,6 +209,14 @@ func (b *Book) likenClosed(t *track, sc *Scene) {
 	}
 }
 
+// Forget drops what is known of those among a track's slots [from, to) that have been counted.
+func (b *Book) Forget(track int, from, to timeline.Slot) {
+	if track < len(b.tracks) {
+		t := &b.tracks[track]
+		t.slots.Delete(from, min(to, t.closed))
+	}
+}
+
 // Knows reports whether the book has evidence of any slot of a track.
 func (b *Book) Knows(track int) bool { return track < len(b.tracks) && len(b.tracks[track].slots) > 0 }
 

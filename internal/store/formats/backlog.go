@@ -47,19 +47,22 @@ func (t *Track) lastUndecidedMedia(from, to timeline.Slot) (last timeline.Slot, 
 			inits = append(inits, init)
 		}
 	}
-	ranges := t.Open().Within(from, to)
-	for i := len(ranges) - 1; i >= 0 && len(inits) == 0; i-- {
-		sp := &ranges[i]
+	for sp := range t.Backward(from, to) {
+		if len(inits) > 0 {
+			break
+		}
 		for site := range sp.Val.Records {
 			if offer := sp.Val.Records[site].Offer.Value; !offer.IsGap() {
 				note(sp.From, offer.Init)
 			}
-			if named := t.formats.peers[site]; !named.Init.IsZero() && max(from, sp.From) <= named.Slot && named.Slot < min(to, sp.To) {
-				note(named.Slot, named.Init)
-			}
 		}
 		if !sp.Val.OwnValue().IsGap() {
 			note(sp.From, sp.Val.OwnValue().Init)
+		}
+	}
+	for _, named := range t.formats.peers {
+		if !named.Init.IsZero() && from <= named.Slot && named.Slot < to && t.Peek(named.Slot) != nil {
+			note(named.Slot, named.Init)
 		}
 	}
 	return last, inits
@@ -70,10 +73,9 @@ func (t *Track) lastCopyBefore(n timeline.Slot) wire.LastCopy {
 	if !t.slateFollowsMedia() {
 		return wire.LastCopy{}
 	}
-	ranges := t.Open().Within(slots.BeforeAll, n)
-	for i := len(ranges) - 1; i >= 0; i-- {
-		if own := ranges[i].Val.OwnValue(); !own.IsGap() {
-			return wire.LastCopy{Slot: ranges[i].From, Init: own.Init}
+	for sp := range t.Backward(slots.BeforeAll, n) {
+		if own := sp.Val.OwnValue(); !own.IsGap() {
+			return wire.LastCopy{Slot: sp.From, Init: own.Init}
 		}
 	}
 	return wire.LastCopy{}

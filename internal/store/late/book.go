@@ -247,6 +247,9 @@ func (b *Book) Lacks(key Key) bool {
 	return !e.isSafe() || e.Flawed || e.Verdict != Genuine || e.Second
 }
 
+// Len returns how many slots the Book knows.
+func (b *Book) Len() int { return b.count }
+
 // HasRoom reports whether a copy of a slot could be taken.
 func (b *Book) HasRoom(key Key) bool { return b.count < MaxSlots || b.find(key) != nil }
 

@@ -104,7 +104,7 @@ func (t *Track) take(n timeline.Slot, c slots.Copy, origin late.Origin) {
 // without waiting for a store that is away, which may have the only media of a gap. It reports whether the Book had room for all.
 func (ch *Channel) KeepUndecided() bool {
 	for _, t := range ch.tracks {
-		for _, r := range t.Open().Within(t.keptBelow, config.Forever) {
+		for r := range t.Ranges(t.keptBelow, config.Forever) {
 			if !ch.LateCopies.HasRoom(t.LateKey(r.From)) {
 				return false
 			}
@@ -125,9 +125,7 @@ func (ch *Channel) KeepUndecided() bool {
 
 // KeepLosers takes what the store holds of the slots [from, to), which have just been decided to be gaps.
 func (t *Track) KeepLosers(from, to timeline.Slot) {
-	ranges := t.Open().Within(from, to)
-	for i := range ranges {
-		r := &ranges[i]
+	for r := range t.Ranges(from, to) {
 		t.Lend(r.From)
 		usable := t.Usable(r)
 		for _, c := range r.Val.Copies() {

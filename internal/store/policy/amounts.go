@@ -12,6 +12,8 @@ const (
 	StalledRest = 10
 	// OldRanges is how many of a track's old ranges are in play at once. The rest cost nothing.
 	OldRanges = 16
+	// MaxSetAside is how many suspects and late copies a store may have, and still add a channel's folded backlog to them.
+	MaxSetAside = 1 << 15
 	// maxBackOff bounds how many times longer a site waits before it leads again. The wait grows so that
 	// two leaders cannot outbid each other for ever, however slow their link.
 	maxBackOff = 4

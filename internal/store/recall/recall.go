@@ -14,6 +14,7 @@ import (
 
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/policy"
@@ -103,8 +104,12 @@ func askAbout(ch *slots.Channel) {
 	var unknown span.Map[bool]
 	unknown.Set(ch.Top(), ch.Top()+wire.MaxRows, true)
 	for _, t := range ch.Tracks {
-		for _, r := range t.Open()[:min(len(t.Open()), wire.MaxRows)] {
+		left := wire.MaxRows
+		for r := range t.Ranges(slots.BeforeAll, config.Forever) {
 			unknown.Set(r.From, r.To, true)
+			if left--; left == 0 {
+				break
+			}
 		}
 	}
 	// Ranges that touch are one question, so that a longer pause makes no more work.

@@ -75,7 +75,7 @@ func (ch *Channel) showWithheld(report *SlotReport) {
 
 func (ch *Channel) report(t *slots.Track, n timeline.Slot) TrackReport {
 	report, delivered := TrackReport{State: "open"}, slots.OwnAbsent
-	if r := t.Open().At(n); r != nil {
+	if r := t.Peek(n); r != nil {
 		delivered = r.Val.Own()
 	} else if sp := t.Decided(n); sp != nil && sp.Val.IsGap() {
 		delivered, report.State = sp.Val.Own(), "gap"

@@ -67,9 +67,7 @@ func (ch *Channel) Status() ChannelStatus {
 		if madeHere && ch.Cfg.Carries(int(t.Index), status.Now-1) {
 			status.Delivered = min(status.Delivered, ch.supply.Of(t).Delivered())
 		}
-		for i := range t.Open() {
-			status.Open += t.Open()[i].To - t.Open()[i].From
-		}
+		status.Open += t.OpenSlots()
 		status.Unfed = status.Unfed || madeHere && !ch.IsTiebreaker(ch.Site) && ch.unfed(t, status.Now)
 	}
 	status.Behind = status.Unfed && ch.oldUploadAt != 0 && ch.Clock.Since(ch.oldUploadAt) < UnfedSegments*ch.Segment

@@ -94,7 +94,7 @@ func (d *Disk) ToRelease() (inUse map[uint32]bool, due bool) {
 // Needless reports whether there is proof that a suspect copy may go.
 func (d *Disk) Needless(c slots.Suspect) bool {
 	ch, key := d.channels[c.Track.Channel.ID], c.Track.LateKey(c.Slot)
-	decided, open := c.Track.Decided(c.Slot), c.Track.Open().At(c.Slot)
+	decided, open := c.Track.Decided(c.Slot), c.Track.Peek(c.Slot)
 	switch {
 	case ch.LateCopies.Misses(key):
 		return false

@@ -24,7 +24,10 @@ func (d *Disk) ToMove() (batch []slots.Held) {
 		return nil
 	}
 	bytes := 0
-	for _, p := range d.book.Media.Slots(number) {
+	for p := range d.book.PlacesIn(number) {
+		if bytes >= policy.MoveBytes || len(batch) >= policy.MoveCopies {
+			break
+		}
 		for _, c := range p.Track.CopiesOf(p.Slot) {
 			held := p.Track.Held(p.Slot, c)
 			isHere := !c.IsGap() && c.At.First <= number && number <= c.At.File

@@ -43,8 +43,11 @@ func (d *Disk) markErased() {
 	}
 	inUse, known := d.book.Media.InUse(d.book.Room)
 	for number := range inUse {
-		if slices.ContainsFunc(d.book.Media.Slots(number), isOfThatTime) {
-			d.erasure.files[number] = true
+		for p := range d.book.PlacesIn(number) {
+			if isOfThatTime(p) {
+				d.erasure.files[number] = true
+				break
+			}
 		}
 	}
 	if known {

@@ -92,6 +92,6 @@ func (ch *Channel) lacksOnlyReprieved(n, opened timeline.Slot) bool {
 		return false
 	}
 	return !slices.ContainsFunc(ch.Tracks, func(t *slots.Track) bool {
-		return slices.ContainsFunc(t.Open().Within(first, end), func(sp slots.Span) bool { return sp.Val.Reprieved == 0 })
+		return t.HasRange(first, end, func(sp *slots.Span) bool { return sp.Val.Reprieved == 0 })
 	})
 }

@@ -36,7 +36,8 @@ type shedding struct {
 	step    step
 	beganAt time.Duration // the step
 	files   []uint32      // still to walk
-	next    int           // in the places of the first of them
+	places  []slots.Place // of the first of those
+	next    int           // among those places
 
 	departures   []*departure
 	boot, serial uint64                // they make the nonces
@@ -100,12 +101,14 @@ func (d *Disk) Shed(boot uint64) {
 func (d *Disk) shedFiles(bytes int64) {
 	sh, liveFrom := &d.shedding, map[*Channel]timeline.Slot{}
 	for effort := 0; effort < policy.ShedEffort && bytes > 0 && len(sh.files) > 0 && len(sh.departures) < policy.MaxDepartures; effort++ {
-		places := d.book.Media.Slots(sh.files[0])
-		if sh.next >= len(places) {
+		if sh.next == 0 {
+			sh.places = slices.AppendSeq(sh.places[:0], d.book.PlacesIn(sh.files[0]))
+		}
+		if sh.next >= len(sh.places) {
 			sh.files, sh.next = sh.files[1:], 0
 			continue
 		}
-		at := places[sh.next]
+		at := sh.places[sh.next]
 		sh.next++
 		ch := d.channels[at.Track.Channel.ID]
 		p := place{ch, at.Track, at.Slot}

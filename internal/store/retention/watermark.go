@@ -148,7 +148,7 @@ func (ch *Channel) RaiseLowWatermark(mark outcome.Bookmark) (save bool) {
 
 // setAsideUndecided keeps the undecided copies of [from, to). Any may be the chosen one, and this store will never learn which.
 func setAsideUndecided(t *slots.Track, from, to timeline.Slot) {
-	for _, r := range t.Open().Within(from, to) {
+	for r := range t.Ranges(from, to) {
 		for _, c := range r.Val.Copies() {
 			if !c.IsGap() {
 				t.Suspect(r.From, c)

@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/late"
 	"lockstep/internal/store/space"
+	"lockstep/internal/store/statelog"
 )
 
 // Book is what all the channels of one store share.
@@ -24,8 +25,10 @@ type Book struct {
 	Peers   *health.Roster
 	Commits *commit.Group
 	Agenda  agenda.Queue
+	// ReadLedger is store.Env's.
+	ReadLedger func(statelog.Excerpt) []byte
 
-	Media      space.Files[Place] // what refers to each media file
+	Media      space.Files[stretch] // what refers to each media file
 	LateCopies late.Book
 	Suspects   Suspects
 
@@ -38,6 +41,7 @@ type Book struct {
 
 	channels []*Channel
 	ledgers  ledgerFiles
+	peeked   peeked
 }
 
 // Add enters a channel that the book does not have yet.

@@ -20,7 +20,7 @@ func (t *Track) CopiesOf(n timeline.Slot) (all [outcome.Sites]Copy) {
 		all[0] = c
 	} else if e := t.Decided(n); e != nil && e.Val.held {
 		all[0] = e.Val.Copy()
-	} else if r := t.open.At(n); r != nil {
+	} else if r := t.Peek(n); r != nil {
 		all = r.Val.copies
 	}
 	return all
@@ -129,6 +129,7 @@ func (ch *Channel) ExpectAgain(from timeline.Slot) {
 		return
 	}
 	for _, t := range ch.Tracks {
+		t.unfold(from, config.Forever)
 		ahead := t.open.Within(from, config.Forever)
 		for i := range ahead {
 			sp := &ahead[i]
@@ -142,6 +143,7 @@ func (ch *Channel) ExpectAgain(from timeline.Slot) {
 
 // Relocate records that an undecided or decided copy of slot n is at another place. The caller retains that and frees the old one.
 func (t *Track) Relocate(n timeline.Slot, c Copy, to medialog.Location) {
+	t.unfold(n, n+1)
 	r := t.open.At(n)
 	if r != nil {
 		r.Val.copies[slices.Index(r.Val.copies[:], c)].At = to
@@ -155,6 +157,7 @@ func (t *Track) Relocate(n timeline.Slot, c Copy, to medialog.Location) {
 
 // Lose records that an undecided or decided copy of slot n cannot be read, and reports whether it was decided. The caller frees it.
 func (t *Track) Lose(n timeline.Slot, c Copy) (decided bool) {
+	t.unfold(n, n+1)
 	r := t.open.At(n)
 	if r != nil {
 		_ = slices.DeleteFunc(r.Val.copies[:], func(held Copy) bool { return held == c }) // shifts and clears in place
@@ -205,7 +208,7 @@ func (b *Book) EachCopy(visit func(Place, Copy)) {
 				visit(Place{t, e.From}, e.Val.Copy())
 			}
 		}
-		for _, r := range t.open[t.open.Search(0):] {
+		for r := range t.Ranges(0, config.Forever) {
 			for _, c := range r.Val.copies {
 				if !c.IsGap() {
 					visit(Place{t, r.From}, c)

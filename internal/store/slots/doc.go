@@ -8,6 +8,8 @@
 //	t.KeepOpen(sp, copy, true) // the encoder's copy is on disk, and its file is retained
 //	t.Enter(n, n+1, choice, …) // it is decided: that copy stays if it was chosen, and any other is freed
 //
+// In a long outage, the old ranges are folded into pages and leave memory (folded.go).
+//
 // Nothing here says when to make those calls. A Channel also has what every rule must know of a slot: when it is due, and
 // who votes on it. The store's other parts read all that, and this package knows none of them.
 //

@@ -16,10 +16,8 @@ func (ch *Channel) HasAnyCopy(counts func(timeline.Slot) bool) bool {
 				return true
 			}
 		}
-		for _, r := range t.open {
-			if r.Val.HasCopy() && counts(r.From) {
-				return true
-			}
+		if t.HasRange(BeforeAll, config.Forever, func(r *Span) bool { return r.Val.HasCopy() && counts(r.From) }) {
+			return true
 		}
 	}
 	return slices.ContainsFunc(ch.Suspects.All(), func(u Suspect) bool { return u.Track.Channel == ch && counts(u.Slot) })

@@ -1,6 +1,7 @@
 package slots
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -12,7 +13,38 @@ import (
 
 // Retain keeps the files of a copy of slot n until a matching call of Free.
 func (t *Track) Retain(n timeline.Slot, c Copy) {
-	t.Channel.Media.Retain(Place{t, n}, c.At, c.Size, t.Channel.Clock.Now.Mono)
+	files := &t.Channel.Media
+	if !t.IsFolding() || c.At.First != c.At.File {
+		files.Retain(stretch{t, n, n + 1}, c.At, c.Size, t.Channel.Clock.Now.Mono)
+		return
+	}
+	// A backlog of small copies would otherwise take more memory in these lists than anywhere else.
+	if listed := files.Slots(c.At.File); t.listedAt < len(listed) && listed[t.listedAt].track == t && listed[t.listedAt].to == n {
+		listed[t.listedAt].to++
+		files.RetainListed(c.At, c.Size)
+		return
+	}
+	files.Retain(stretch{t, n, n + 1}, c.At, c.Size, t.Channel.Clock.Now.Mono)
+	t.listedAt = max(len(files.Slots(c.At.File))-1, 0)
+}
+
+// stretch is a track's slots [from, to), each of which has had a copy in one media file.
+type stretch struct {
+	track    *Track
+	from, to timeline.Slot
+}
+
+// PlacesIn yields every slot that has had a copy in a media file. See space.Files.Slots.
+func (b *Book) PlacesIn(file uint32) iter.Seq[Place] {
+	return func(yield func(Place) bool) {
+		for _, s := range b.Media.Slots(file) {
+			for n := s.from; n < s.to; n++ {
+				if !yield(Place{s.track, n}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Free lets go of a copy once the record that drops it is durable.
@@ -46,7 +78,7 @@ func (f *ledgerFiles) noteRecord(file uint32) {
 }
 
 // CloseLedger returns the ledger file of a checkpoint. It names its entries' timelines, for a disk that loses its snapshot.
-func (b *Book) CloseLedger() *statelog.Draft {
+func (b *Book) CloseLedger(paging *Paging) *statelog.Draft {
 	var record []byte
 	for _, ch := range b.channels {
 		if slices.ContainsFunc(ch.Tracks, func(t *Track) bool { return len(t.ledger) > 0 }) {
@@ -54,7 +86,9 @@ func (b *Book) CloseLedger() *statelog.Draft {
 			b.Commits.KeepInLedger(record)
 		}
 	}
-	return b.Commits.CloseLedger(slices.Sorted(maps.Keys(b.ledgers.slots)))
+	keep := slices.AppendSeq(slices.Collect(maps.Keys(b.ledgers.slots)), maps.Keys(paging.named))
+	slices.Sort(keep)
+	return b.Commits.CloseLedger(slices.Compact(keep))
 }
 
 // SparseLedgers is the numbers of ledger files that are nearly unused. A checkpoint empties them. Otherwise the few outcomes

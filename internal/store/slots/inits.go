@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/store/late"
 )
@@ -157,11 +158,11 @@ func (t *Track) pruneInits() {
 		named[t.ledger[i].Val.Init] = true
 		note(t.ledger[i].Val.Names)
 	}
-	for i := range t.open {
-		for _, c := range t.open[i].Val.copies {
+	for sp := range t.Ranges(BeforeAll, config.Forever) {
+		for _, c := range sp.Val.copies {
 			named[c.Init] = true
 		}
-		for _, r := range t.open[i].Val.Records {
+		for _, r := range sp.Val.Records {
 			note(r.Offer.Names)
 			note(r.Vote.Names)
 		}

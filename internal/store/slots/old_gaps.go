@@ -77,10 +77,9 @@ func (ch *Channel) TellOldGaps(p *health.Peer) {
 // FirstUndecidedCopy returns the first slot of [from, to) that has a copy here and no outcome, or else to.
 func (ch *Channel) FirstUndecidedCopy(from, to timeline.Slot) timeline.Slot {
 	for _, t := range ch.Tracks {
-		ranges := t.open.Within(from, to)
-		for i := range ranges {
-			if ranges[i].Val.HasCopy() {
-				to = min(to, ranges[i].From)
+		for sp := range t.Ranges(from, to) {
+			if sp.Val.HasCopy() {
+				to = min(to, sp.From)
 				break
 			}
 		}

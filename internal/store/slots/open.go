@@ -33,7 +33,8 @@ func (t *Track) openRange(from, to timeline.Slot) {
 
 // dropRanges forgets those of [from, to).
 func (t *Track) dropRanges(from, to timeline.Slot) {
-	if t.open.Delete(from, to); len(t.open) > 0 {
+	t.open.Delete(from, to)
+	if t.unfoldFirst(); len(t.open) > 0 {
 		return
 	}
 	if cap(t.open) == 1 {
@@ -56,8 +57,9 @@ func (t *Track) RangeOf(n timeline.Slot) *Span { return t.RangeFrom(n, n+1, fals
 // RangeFrom returns a range that starts at the undecided slot n and ends by limit, making or splitting ranges as needed.
 // If joins is set, it takes in those after it that stand alike.
 func (t *Track) RangeFrom(n, limit timeline.Slot, joins bool) *Span {
-	if t.open.At(n) == nil {
+	if t.unfold(n, n+1); t.open.At(n) == nil {
 		_, limit = t.open.Hole(n, limit)
+		_, limit = t.folded.Hole(n, limit)
 		_, limit = t.ledger.Hole(n, limit)
 		t.openRange(n, limit)
 		t.Channel.WakeFor(n, policy.Chores) // in case the caller does not step it
@@ -72,7 +74,7 @@ func (t *Track) RangeFrom(n, limit timeline.Slot, joins bool) *Span {
 	return t.open.At(n)
 }
 
-// Isolate returns the ranges that there are in [from, to), split so that none reaches beyond it.
+// Isolate returns the unfolded ranges of [from, to), split so that none reaches beyond it.
 func (t *Track) Isolate(from, to timeline.Slot) span.Map[Range] {
 	t.open.Split(from)
 	t.open.Split(to)
@@ -115,6 +117,7 @@ func (t *Track) Close(from, to timeline.Slot) { t.closeRanges(from, to, outcome.
 // closeRanges drops the ranges of [from, to) and frees their copies, but for one of the value kept.
 // It returns that copy, and what the site's encoder delivered.
 func (t *Track) closeRanges(from, to timeline.Slot, keep outcome.Value) (kept Copy, delivered Own) {
+	t.closePages(from, to)
 	runs := t.open.Within(from, to)
 	for i := range runs {
 		r := &runs[i].Val
@@ -136,7 +139,7 @@ func (t *Track) closeRanges(from, to timeline.Slot, keep outcome.Value) (kept Co
 		}
 	}
 	t.dropRanges(from, to)
-	if i := t.open.Search(to); i < len(t.open) && t.Channel.Cfg != nil && t.open[i].From < t.Channel.LiveFrom() {
+	if ch := t.Channel; ch.Cfg != nil && len(t.open) > 0 && t.hasOld(to, ch.LiveFrom()) {
 		t.Channel.Due.Wake(agenda.Old, t.Channel.Clock.Running()) // another range comes into play
 	}
 	// The outcomes of a long range come in helpings, so ask for the next one without waiting.
@@ -146,12 +149,19 @@ func (t *Track) closeRanges(from, to timeline.Slot, keep outcome.Value) (kept Co
 	return kept, delivered
 }
 
+// hasOld reports whether a range that ends after slot n starts before live.
+func (t *Track) hasOld(n, live timeline.Slot) bool {
+	i := t.open.Search(n)
+	return i < len(t.open) && t.open[i].From < live || t.folded.Search(n) < len(t.folded)
+}
+
 // Disown clears the site's own record in every range.
 func (t *Track) Disown() {
+	disown := func(r *Range) { r.Records[r.Me] = paxos.Record{} }
 	for i := range t.open {
-		r := &t.open[i].Val
-		r.Records[r.Me] = paxos.Record{}
+		disown(&t.open[i].Val)
 	}
+	t.editPages(disown)
 }
 
 // Unhear drops what some sites' peers have said of the slots [from, to), and tells them of those again.

@@ -7,6 +7,7 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/fields"
 	"lockstep/internal/store/commit"
+	"lockstep/internal/store/policy"
 )
 
 // The kinds of this package's records. Each replaces what earlier ones said of the same thing. The numbers and layouts are a released format.
@@ -57,13 +58,18 @@ func (t *Track) saveEntry(from, to timeline.Slot, e Entry) {
 }
 
 // AppendSnapshot adds records for all that the track has but its ledger.
-func (t *Track) AppendSnapshot(b []byte) []byte {
+func (t *Track) AppendSnapshot(b []byte, paging *Paging) []byte {
 	for _, known := range t.inits.known {
 		b = t.appendInit(b, known.digest)
 	}
 	b = t.appendOldGaps(t.appendRunInits(b))
-	for i := range t.open {
-		sp := &t.open[i]
+	return t.appendPages(t.appendRanges(b, t.open), paging)
+}
+
+// appendRanges adds a record for each range that has anything to keep.
+func (t *Track) appendRanges(b []byte, ranges span.Map[Range]) []byte {
+	for i := range ranges {
+		sp := &ranges[i]
 		if sp.Val.Mine().Binding() || sp.Val.HasCopy() || sp.Val.Reprieved != 0 {
 			b = t.appendRange(b, sp)
 		}
@@ -82,11 +88,7 @@ func (t *Track) Replay(kind uint8, c *codec.Coder, file uint32, ledgerFrom timel
 	case RunInitsRecord:
 		t.inits.runs.code(c)
 	case RangeRecord:
-		sp := Span{Val: t.newRange()}
-		codeRange(c, &sp)
-		c.Check(len(t.ledger.Within(sp.From, sp.To)) == 0, "a slot is open after it was decided")
-		t.open.Set(sp.From, sp.To, sp.Val)
-		t.Channel.open, t.Channel.shortBelow = t.Channel.open|1<<t.Index, max(t.Channel.shortBelow, sp.To)
+		t.replayRange(c)
 	case EntryRecord:
 		t.replayEntry(c, file, ledgerFrom)
 	case OldGapsRecord:
@@ -96,6 +98,25 @@ func (t *Track) Replay(kind uint8, c *codec.Coder, file uint32, ledgerFrom timel
 	}
 }
 
+func (t *Track) replayRange(c *codec.Coder) {
+	sp := Span{Val: t.newRange()}
+	codeRange(c, &sp)
+	if c.Check(len(t.ledger.Within(sp.From, sp.To)) == 0, "a slot is open after it was decided"); c.Err() != nil {
+		return
+	}
+	t.unfold(sp.From, sp.To)
+	t.open.Set(sp.From, sp.To, sp.Val)
+	t.noteReplayed(sp.To)
+	// The log may have any number. Later records mostly change the newest, and a visit unfolds those that are in play.
+	if i := t.open.Search(sp.From) - policy.OldRanges/2; i > policy.OldRanges {
+		t.Fold(t.open[policy.OldRanges].From, t.open[i].From)
+	}
+}
+
+func (t *Track) noteReplayed(to timeline.Slot) {
+	t.Channel.open, t.Channel.shortBelow = t.Channel.open|1<<t.Index, max(t.Channel.shortBelow, to)
+}
+
 func (t *Track) replayEntry(c *codec.Coder, file uint32, ledgerFrom timeline.Slot) {
 	var from, to timeline.Slot
 	e := Entry{File: file}
@@ -103,7 +124,7 @@ func (t *Track) replayEntry(c *codec.Coder, file uint32, ledgerFrom timeline.Slo
 	t.Channel.ledgers.noteRecord(file)
 	from = max(from, ledgerFrom)
 	if from < to && c.Err() == nil && !t.Channel.droppedSince(file) {
-		if len(t.open) > 0 {
+		if t.unfold(from, to); len(t.open) > 0 {
 			t.open.Delete(from, to)
 		}
 		t.set(from, to, e)
@@ -113,6 +134,10 @@ func (t *Track) replayEntry(c *codec.Coder, file uint32, ledgerFrom timeline.Slo
 // EndReplay drops what later records have made void, and counts what is left against the ledger files.
 func (ch *Channel) EndReplay(expired span.Set[timeline.Slot]) {
 	for _, t := range ch.Tracks {
+		t.unfold(ch.LowWatermark.Below-1, ch.LowWatermark.Below)
+		for len(t.folded) > 0 && t.folded[0].From < ch.LowWatermark.Below {
+			t.takePage(0)
+		}
 		t.dropRanges(BeforeAll, ch.LowWatermark.Below) // version 1 decided the init segment as slot -1
 		for from, to := range expired.Ranges() {
 			t.ledger.Delete(from, to)

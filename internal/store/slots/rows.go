@@ -61,12 +61,12 @@ func (ch *Channel) LacksOutcome(from, to timeline.Slot) bool {
 
 // VotedBelow returns the slot from which this store has neither voted nor learned an outcome.
 func (ch *Channel) VotedBelow() timeline.Slot {
-	return ch.Reach(func(r *Range) bool { return r.Mine().Voted })
+	return ch.highest((*Track).VotedBelow)
 }
 
 // DecidedBelow returns the slot from which this store knows no outcome.
 func (ch *Channel) DecidedBelow() timeline.Slot {
-	return ch.Reach(func(*Range) bool { return false })
+	return ch.highest(func(t *Track) timeline.Slot { return t.top })
 }
 
 // AiredBelow is DecidedBelow for sound and pictures. Subtitles may be decided in advance, and so say nothing of the channel's time.
@@ -89,5 +89,5 @@ func (ch *Channel) MayResumeFrom(n timeline.Slot) bool {
 
 // BoundBelow returns the slot from which this store has neither bound itself nor learned an outcome.
 func (ch *Channel) BoundBelow() timeline.Slot {
-	return ch.Reach(func(r *Range) bool { return r.Mine().Binding() })
+	return ch.highest(func(t *Track) timeline.Slot { return t.Reach(func(r *Range) bool { return r.Mine().Binding() }) })
 }

@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/paxos"
 )
 
@@ -22,13 +23,16 @@ type Track struct {
 	top    timeline.Slot // where the ledger ends, or BeforeAll
 	clear  timeline.Slot
 	open   span.Map[Range]
+	folded span.Map[page] // see folded.go
 	ledger span.Map[Entry]
 
-	inits   inits
-	oldGaps span.Set[timeline.Slot] // see old_gaps.go
+	listedAt int // see Retain
+	inits    inits
+	oldGaps  span.Set[timeline.Slot] // see old_gaps.go
 }
 
-// Open returns the undecided slots that have a range. Callers may change a range's exported fields, and nothing else.
+// Open returns the ranges that are not folded. Callers may change a range's exported fields, and nothing else.
+// What the site has or has said of an old slot needs Peek or Ranges.
 func (t *Track) Open() span.Map[Range] { return t.open }
 
 // Ledger returns the decided slots, for reading.
@@ -56,7 +60,7 @@ func (t *Track) Clear() timeline.Slot { return t.clear }
 func (t *Track) NoteVoted(to timeline.Slot) { t.clear = max(t.clear, to) }
 
 // RecallVoted works Clear out from what the disk had.
-func (t *Track) RecallVoted() { t.clear = t.Reach(func(r *Range) bool { return r.Mine().Voted }) }
+func (t *Track) RecallVoted() { t.clear = t.VotedBelow() }
 
 // IsLead reports whether this is the channel's Lead.
 func (t *Track) IsLead() bool { return t == t.Channel.lead }
@@ -77,25 +81,35 @@ func (t *Track) LacksOutcome(from, to timeline.Slot) bool {
 
 // Completed reports whether this site's encoder delivered a complete copy of slot n.
 func (t *Track) Completed(n timeline.Slot) bool {
-	e, r := t.Decided(n), t.open.At(n)
+	e, r := t.Decided(n), t.Peek(n)
 	return e != nil && e.Val.own >= OwnComplete || r != nil && r.Val.own >= OwnComplete
 }
 
 // Reach returns one past the highest slot that is decided, or is in a range that counts.
 func (t *Track) Reach(counts func(*Range) bool) timeline.Slot {
+	for sp := range t.Backward(t.top, config.Forever) {
+		if counts(&sp.Val) {
+			return sp.To
+		}
+	}
+	return t.top
+}
+
+// VotedBelow returns one past the highest slot that is decided, or that this store has voted on.
+func (t *Track) VotedBelow() timeline.Slot {
 	for i := len(t.open) - 1; i >= 0 && t.open[i].To > t.top; i-- {
-		if counts(&t.open[i].Val) {
+		if t.open[i].Val.Mine().Voted {
 			return t.open[i].To
 		}
 	}
 	return t.top
 }
 
-// Reach is Track.Reach for all the tracks, and at least the low watermark.
-func (ch *Channel) Reach(counts func(*Range) bool) timeline.Slot {
+// highest returns the highest of a slot of each track, and at least the low watermark.
+func (ch *Channel) highest(of func(*Track) timeline.Slot) timeline.Slot {
 	reach := ch.LowWatermark.Below
 	for _, t := range ch.Tracks {
-		reach = max(reach, t.Reach(counts))
+		reach = max(reach, of(t))
 	}
 	return reach
 }

@@ -59,6 +59,12 @@ func (fs *Files[Slot]) Retain(slot Slot, at medialog.Location, size uint32, now 
 	}
 }
 
+// RetainListed is Retain for a copy in one file, whose slot the caller has added to one of that file's Slots.
+func (fs *Files[Slot]) RetainListed(at medialog.Location, size uint32) {
+	f := fs.inUse[at.File]
+	f.copies, f.bytes = f.copies+1, f.bytes+int64(size)
+}
+
 // Free says that a copy is no longer needed. Its files stay until Freed.
 func (fs *Files[Slot]) Free(at medialog.Location, size uint32) {
 	for number := at.First; number <= at.File; number++ {

@@ -15,6 +15,7 @@ package statelog
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"lockstep/internal/base/disk"
 )
@@ -31,6 +32,7 @@ type Log struct {
 	damaged []string // the files to set aside
 	unread  bool
 	failed  error
+	misread atomic.Pointer[error] // see Read
 
 	number         uint32    // of the newest votes file; 0 if there is none
 	votes          disk.File // nil until the first checkpoint
@@ -47,6 +49,8 @@ type Log struct {
 func (l *Log) Write(w Write) error {
 	switch {
 	case l.failed != nil:
+	case l.misread.Load() != nil:
+		l.failed = *l.misread.Load()
 	case w.Checkpoint != nil:
 		l.failed = l.checkpoint(w.Checkpoint, w.Records)
 	case l.votes == nil:

@@ -55,7 +55,7 @@ func (t *Track) MayBringCues(n timeline.Slot) bool {
 	}
 	var records [outcome.Sites]paxos.Record
 	own, givenUp := slots.OwnAbsent, 0
-	if r := t.Open().At(n); r != nil {
+	if r := t.Peek(n); r != nil {
 		records, own = r.Val.Records, r.Val.Own()
 	}
 	for _, record := range records {
