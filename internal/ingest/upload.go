@@ -52,6 +52,7 @@ type Upload struct {
 	isNewInit    bool   // they may know of another
 	hadMedia     bool
 	lastSlot     timeline.Slot // of that media
+	from, to     timeline.Slot // see Slots
 	incarnation  Incarnation   // the last one that was told something; nil if none was
 	stream       bool          // the body began with an init segment
 	doubted      bool          // it did not, and the store was not sure of the one that it gave
@@ -235,7 +236,20 @@ func (u *Upload) Abort() {
 }
 
 // noteMedia follows a fragment that begins in slot n.
-func (u *Upload) noteMedia(n timeline.Slot) { u.lastSlot, u.hadMedia = max(n, 0), true }
+func (u *Upload) noteMedia(n timeline.Slot) {
+	u.lastSlot, u.hadMedia = max(n, 0), true
+	u.reach(n)
+}
+
+func (u *Upload) reach(n timeline.Slot) {
+	if u.from == u.to {
+		u.from, u.to = n, n
+	}
+	u.from, u.to = min(u.from, n), max(u.to, n+1)
+}
+
+// Slots returns a range that has all those of the request's media. It is empty if there was none.
+func (u *Upload) Slots() (from, to timeline.Slot) { return u.from, u.to }
 
 // HadMedia reports whether the body has had any since its last init segment.
 func (u *Upload) HadMedia() bool { return u.hadMedia }
@@ -378,6 +392,7 @@ func (u *Upload) fragment(moof []byte) (f cmaf.Fragment, err error) {
 			u.chunks[i].flaws = flaws
 		}
 		u.noteMedia(first.slot)
+		u.reach(u.chunks[len(u.chunks)-1].slot)
 	}
 	return f, err
 }

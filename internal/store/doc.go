@@ -1,7 +1,7 @@
 // Package store is a site's voter: it keeps track of the site's copies, decides each slot with its
 // peers, and tells packagers the outcomes.
 //
-// A Store is a state machine. It starts no goroutine, reads no clock and does no I/O: its host calls
+// A Store is a state machine. It starts no goroutine, reads no clock and does no I/O of its own: its host calls
 // it under one lock, and it acts through Env. Nothing that it says leaves before the records behind
 // it are on disk.
 //
@@ -18,6 +18,7 @@
 //	commit.go    but each leaves only once it is synced
 //	outcomes.go  two votes have decided the slot
 //	rows.go      packagers are told
+//	custody.go   and so is the encoder, which may now drop its copy
 //
 // No call should take more than a few milliseconds. Work on many channels goes in turns (Options.TurnIsOver), and so does a checkpoint (checkpoint.go).
 //

@@ -356,6 +356,7 @@ func TestALateCopyIsMovedLikeAnyOtherAndAskedForAgainOnceUnreadable(t *testing.T
 	if moved.At.File != 10 || a.uses(9) {
 		t.Fatalf("after a restart it is at %+v", moved.At)
 	}
+	r.hosts = r.hosts[:1] // or the second site would give it back
 	a.Corrupt(ref, moved, r.now)
 	r.feed(10 * time.Second)
 	if a.offerOf(105).Slot != 0 || !a.sendLate(105, "again") {
@@ -396,6 +397,8 @@ func TestAnEncoderIsToldWhichOfItsBacklogAreGaps(t *testing.T) {
 	r := withGaps(t)
 	a := r.hosts[0]
 	a.sendLate(103, "late")
+	r.feed(time.Second)
+	a.sendLate(104, "on one disk")
 	a.State(r.ch, ProgressReport{Now: r.now.Wall.Sub(r.ch.Epoch), Pending: [][]Slots{{{From: 100, To: 105}}}}, r.now)
 	reply, _ := a.Reply(r.ch)
 	if done, gaps := reply.Done[0], reply.Gaps[0]; len(done) != 1 || len(gaps) != 2 || gaps[0] != (wire.Pending{From: 101, To: 103}) || gaps[1].From != 104 {

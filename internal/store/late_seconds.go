@@ -13,8 +13,8 @@ import (
 // hearLateOffer takes an offer or its answer. An offer that cannot be taken up now is repeated.
 func (s *Store) hearLateOffer(p *health.Peer, topic wire.Topic, offer *wire.LateOffer) {
 	key := late.Key{Channel: topic.ID, Track: offer.Track, Slot: offer.Slot}
-	if offer.Held {
-		s.book.LateCopies.HearHeld(key, offer)
+	if offer.Held || offer.Lost {
+		s.lateCopies.HearHolder(p, key, offer)
 		return
 	}
 	if ch := s.channels[topic.ID]; ch != nil && ch.Fingerprint == topic.Fingerprint && ch.track(offer.Track) != nil {

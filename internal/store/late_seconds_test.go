@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -142,4 +143,72 @@ func TestASecondCopyThatHasMissedItsVerdictAsksForIt(t *testing.T) {
 	r.cut, r.hosts = nil, all
 	r.feed(10 * time.Second)
 	all[1].expectLate(105, "late")
+}
+
+// holdersOfLate returns the names of the running stores that have slot 105's late copy.
+func (r *trio) holdersOfLate(content string) (names string) {
+	for _, h := range r.hosts {
+		if h.holdsLate(105, content) {
+			names += h.name
+		}
+	}
+	return names
+}
+
+func TestALateCopyIsCopiedAgainWhenOneOfItsTwoIsLost(t *testing.T) {
+	for name, lose := range map[string]func(r *trio, h *host){
+		"disk": func(_ *trio, h *host) { h.loseDisk() },
+		"store": func(r *trio, h *host) {
+			r.hosts = slices.DeleteFunc(slices.Clone(r.hosts), func(other *host) bool { return other == h })
+		},
+		"bytes": func(r *trio, h *host) {
+			ref := Ref{Channel: r.ch, Slot: 105}
+			c, _ := h.Lookup(ref, lateValue("late").Digest)
+			h.Corrupt(ref, c, r.now)
+		},
+	} {
+		for holder := range 2 {
+			r := withGaps(t)
+			r.hosts[0].sendLate(105, "late")
+			if r.feed(20 * time.Second); r.holdersOfLate("late") != "ab" {
+				t.Fatalf("it is at %q", r.holdersOfLate("late"))
+			}
+			lose(r, r.hosts[holder])
+			if r.feed(30 * time.Second); len(r.holdersOfLate("late")) < 2 {
+				t.Errorf("after the loss of holder %d's %s, it is at %q", holder, name, r.holdersOfLate("late"))
+			}
+		}
+	}
+}
+
+func TestASecondSiteJudgesABacklogWhoseStoreIsLostBeforeItsVerdict(t *testing.T) {
+	for apart, isBacklog := range map[time.Duration]bool{100 * time.Millisecond: true, 2 * time.Second: false} {
+		r, _ := withOldGaps(t)
+		a, b := r.hosts[0], r.hosts[1]
+		for n := timeline.Slot(105); n < 110; n++ {
+			a.sendLate(n, "late")
+			r.feed(apart)
+		}
+		r.hosts = r.hosts[1:]
+		b.mustOpen()
+		r.feed(r.cluster.WaitForSite + 10*time.Second)
+		for n := timeline.Slot(105); n < 110; n++ {
+			if offer := b.offerOf(n); offer.Slot != n || offer.Doubted == isBacklog {
+				t.Errorf("with uploads %v apart, b offers %+v for slot %d", apart, offer, n)
+			}
+		}
+	}
+}
+
+func TestThatVerdictComesAsSoonAsTheFirstStoreIsKnownToBeLost(t *testing.T) {
+	r, _ := withOldGaps(t)
+	for n := timeline.Slot(105); n < 110; n++ {
+		r.hosts[0].sendLate(n, "late")
+	}
+	r.feed(200 * time.Millisecond)
+	r.hosts[0].loseDisk()
+	r.feed(10 * time.Second)
+	if offer := r.hosts[1].expectLate(105, "late"); offer.Doubted {
+		t.Errorf("b offers %+v", offer)
+	}
 }

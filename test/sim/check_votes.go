@@ -234,7 +234,7 @@ func (r *request) checkFrames(c ingest.Copy) {
 		}
 	}
 	if r.spooled != nil {
-		if !r.spooledHas(c.Slot, want) || c.Frames != int64(len(want)) {
+		if !r.spooledHas(c, want) || c.Frames != int64(len(want)) {
 			r.to.failf("wrong frames", "%s %d/%d at %s has %d frames from a spool, which no run made of %v", ch.Name, r.ref.Track, c.Slot, r.to.name, c.Frames, want)
 		}
 	} else if tokens := r.part.BodyOf(c.Slot).(*synthetic.Frames).Tokens; !slices.Equal(tokens, want) || c.Frames != int64(len(want)) {

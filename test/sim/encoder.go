@@ -9,8 +9,8 @@ import (
 	"lockstep/internal/encoder/spool"
 	"lockstep/internal/encoder/synthetic"
 	"lockstep/internal/encoder/synthetic/feed"
+	"lockstep/internal/ingest"
 	"lockstep/internal/media/cmaf"
-	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
@@ -110,14 +110,18 @@ func digestOfInit(p synthetic.Part, body []byte) outcome.Digest {
 	return outcome.DigestOf(canonical)
 }
 
-// spooledHas reports whether a body from the spool is what some life of its encoder makes of those frames.
-func (r *request) spooledHas(n timeline.Slot, tokens []feed.Token) bool {
+// spooledHas reports whether a body from the spool is what some life of its encoder makes of those frames, with the copy's keyframes for splices.
+func (r *request) spooledHas(c ingest.Copy, tokens []feed.Token) bool {
+	var splices []int
+	for position := range c.Value.Keyframes.Each {
+		splices = append(splices, int(position))
+	}
 	site, node, _ := synthetic.Find(r.from.settings(), r.from.name)
 	for life := r.incarnation; life > 0; life-- {
-		coder, rest, found := synthetic.NewCoder(r.upload.Channel, r.upload.Track, site, node, uint64(life)), r.spooled, true
+		coder, rest, found := synthetic.NewCoder(r.upload.Channel, r.upload.Track, site, node, uint64(life)).WithKeyframes(splices), r.spooled, true
 		for from := 0; found && from < len(tokens); {
 			end := coder.ChunkEnd(from, len(tokens))
-			_, rest, found = bytes.Cut(rest, coder.AppendFrames(nil, n, from, tokens[from:end]))
+			_, rest, found = bytes.Cut(rest, coder.AppendFrames(nil, c.Slot, from, tokens[from:end]))
 			from = end
 		}
 		if found && bytes.HasPrefix(r.spooled, coder.Init()) {
@@ -167,6 +171,7 @@ func (e *encoderNode) state(to string, all []wire.ProgressReport) {
 				s.intake(cfg).progressSource.Yield(cfg, s.instant())
 				s.core.State(cfg, store.Stated(e.name, st), s.instant())
 				if reply, some := s.core.Reply(cfg); some {
+					s.core.AnswerKept(cfg, st.Kept, &reply)
 					replies = append(replies, reply)
 					backlogs += min(len(reply.Done), 1)
 				}

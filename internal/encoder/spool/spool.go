@@ -1,4 +1,4 @@
-// Package spool keeps on an encoder's disk the segments that no store has taken, so that they outlast a restart
+// Package spool keeps on an encoder's disk the segments that are not yet safe, so that they outlast a restart
 // and need no memory. Each is a file of its own. See journal/encoder-spool.md.
 //
 // A Spool is safe for concurrent use. Only Open, Work and Read touch the disk, so a slow disk holds up no live segment.
@@ -41,6 +41,7 @@ type Spool struct {
 	tracks  map[Key]*track
 	queued  list.List // of *entry that are yet to be written, oldest first
 	written list.List // likewise
+	spares  list.List // those among the written that a store has too
 	used    int64     // by those that are written
 	dropped []string  // files that are yet to be removed
 }
@@ -53,11 +54,13 @@ type track struct {
 
 type entry struct {
 	Key
-	slot    timeline.Slot
-	savedAt time.Time
-	size    int64
-	content func() Segment // nil once it is written
-	place   *list.Element  // nil once it is dropped
+	slot       timeline.Slot
+	savedAt    time.Time
+	size       int64
+	content    func() Segment // nil once it is written
+	place      *list.Element  // nil once it is dropped
+	isSpare    bool
+	sparePlace *list.Element // nil unless it is also written
 	// replaces is the slot's earlier entry, whose file stays until this one's is durable.
 	replaces *entry
 }
@@ -102,6 +105,31 @@ func (s *Spool) Save(key Key, n timeline.Slot, content func() Segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.add(&entry{Key: key, slot: n, content: content})
+}
+
+// SaveSpare is Save for a segment that a store has too. Spares are the first to go when room runs out, and no other makes room for one.
+func (s *Spool) SaveSpare(key Key, n timeline.Slot, content func() Segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.add(&entry{Key: key, slot: n, content: content, isSpare: true})
+}
+
+// SetSpare says whether a slot's segment is one.
+func (s *Spool) SetSpare(key Key, n timeline.Slot, isSpare bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t := s.tracks[key]; t != nil && t.entries[n] != nil {
+		s.setSpare(t.entries[n], isSpare)
+	}
+}
+
+func (s *Spool) setSpare(e *entry, isSpare bool) {
+	if e.sparePlace != nil {
+		s.spares.Remove(e.sparePlace)
+	}
+	if e.isSpare, e.sparePlace = isSpare, nil; isSpare && e.content == nil {
+		e.sparePlace = s.spares.PushBack(e)
+	}
 }
 
 // Drop forgets some slots, and has Work remove their files.
@@ -218,6 +246,7 @@ func (s *Spool) noteWritten(e *entry) {
 	s.queued.Remove(e.place)
 	s.dropReplaced(e)
 	e.place, e.content = s.written.PushBack(e), nil
+	s.setSpare(e, e.isSpare)
 	t.saved, s.used = t.saved.Union(span.Range(e.slot, e.slot+1)), s.used+room(e.size)
 }
 
@@ -262,6 +291,7 @@ func (s *Spool) unlist(e *entry) {
 		s.written.Remove(e.place)
 		t.saved, s.used = t.saved.Minus(span.Range(e.slot, e.slot+1)), s.used-room(e.size)
 	}
+	s.setSpare(e, false)
 	e.place = nil
 	if delete(t.entries, e.slot); len(t.entries) == 0 {
 		delete(s.tracks, e.Key)

@@ -192,3 +192,35 @@ func FuzzFile(f *testing.F) {
 		}
 	})
 }
+
+func TestSparesMakeRoomFirstAndNothingElseMakesRoomForThem(t *testing.T) {
+	r := newRig(t)
+	r.files = 3
+	saveSpare := func(n timeline.Slot) {
+		r.SaveSpare(key, n, func() Segment { return Segment{[]byte{'i', byte(n)}, []byte{'m', byte(n)}} })
+		if err := r.work(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_ = r.save(0, 2) // expect shows a failure
+	saveSpare(2)
+	saveSpare(3)
+	r.expect(0, 2, 3, 4)
+	_ = r.save(4, 5)
+	saveSpare(5)
+	r.expect(0, 2, 4, 5)
+	r.SetSpare(key, 1, true)
+	_ = r.save(6, 7)
+	r.expect(0, 1, 4, 5, 6, 7)
+}
+
+func TestSparesAreLimitedInNumber(t *testing.T) {
+	s, err := Open(disktest.Memory{}, func() (int64, error) { return 1 << 50, nil })
+	for n := timeline.Slot(0); err == nil && n < maxSpares+10; n++ {
+		s.SaveSpare(key, n, func() Segment { return Segment{Media: []byte{1}} })
+		_, err = s.Work(time.UnixMilli(0), nil)
+	}
+	if saved, _ := s.Saved(key); err != nil || !slices.Equal(saved, Slots{10, maxSpares + 10}) {
+		t.Errorf("it has %v, %v", saved, err)
+	}
+}

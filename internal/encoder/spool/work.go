@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"container/list"
 	"errors"
 	"io/fs"
 	"slices"
@@ -16,12 +17,17 @@ const (
 	reserve, share = 1 << 30, 4
 	// maxFiles bounds the index in memory. leastRoom is what a small file counts as, or those would use up the inodes.
 	maxFiles, leastRoom = 1 << 20, 16 << 10
+	// maxSpares keeps that index small through a long outage of other sites: about 40 MB.
+	maxSpares = 1 << 17
 	// batch is how many files share one sync of the folder.
 	batch = 32
 )
 
 // ErrNoRoom is Work's error on a disk that is almost full.
 var ErrNoRoom = errors.New("the disk has too little room")
+
+// errGivenUp is write's for a segment that is no longer to be saved.
+var errGivenUp = errors.New("the segment is given up")
 
 func room(size int64) int64 { return max(size, leastRoom) }
 
@@ -34,7 +40,11 @@ func (s *Spool) Work(now time.Time, takedowns config.Takedowns) (more bool, err 
 	changed, err := s.remove()
 	var written []*entry
 	for _, e := range next {
-		if failure := s.write(e); failure != nil {
+		failure := s.write(e)
+		if errors.Is(failure, errGivenUp) {
+			continue
+		}
+		if failure != nil {
 			err = errors.Join(err, failure)
 			break
 		}
@@ -61,7 +71,7 @@ func (s *Spool) Work(now time.Time, takedowns config.Takedowns) (more bool, err 
 func (s *Spool) review(now time.Time, takedowns config.Takedowns) (next []*entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.dropOldest(func(e *entry) bool { return now.Sub(e.savedAt)-s.Assumed > MaxAge })
+	s.dropOldest(&s.written, func(e *entry) bool { return now.Sub(e.savedAt)-s.Assumed > MaxAge })
 	for key, t := range s.tracks {
 		for _, taken := range takedowns.Of(key.Channel) {
 			if from, to := taken.From*key.PerSegment, taken.To*key.PerSegment; t.saved.Overlaps(from, to) {
@@ -80,9 +90,9 @@ func (s *Spool) review(now time.Time, takedowns config.Takedowns) (next []*entry
 	return next
 }
 
-func (s *Spool) dropOldest(while func(*entry) bool) {
-	for s.written.Len() > 0 && while(s.written.Front().Value.(*entry)) {
-		s.drop(s.written.Front().Value.(*entry))
+func (s *Spool) dropOldest(of *list.List, while func(*entry) bool) {
+	for of.Len() > 0 && while(of.Front().Value.(*entry)) {
+		s.drop(of.Front().Value.(*entry))
 	}
 }
 
@@ -110,7 +120,7 @@ func (s *Spool) remove() (some bool, err error) {
 func (s *Spool) write(e *entry) error {
 	content := fileOf(e.name(), e.content())
 	e.size = int64(len(content)) // nobody else reads the size of one that is queued
-	if err := s.makeRoom(room(e.size)); err != nil {
+	if err := s.makeRoom(e); err != nil {
 		return err
 	}
 	f, err := s.folder.Create(e.name())
@@ -124,17 +134,29 @@ func (s *Spool) write(e *entry) error {
 	return nil
 }
 
-// makeRoom gives up the oldest segments. Those are the likeliest to have been decided without this site.
-func (s *Spool) makeRoom(size int64) error {
+// makeRoom gives up the oldest spares, and then the oldest of the rest. Those are the likeliest to have been decided without this site.
+func (s *Spool) makeRoom(e *entry) error {
 	free, err := s.free()
 	if err != nil {
 		return err
 	}
 	s.mu.Lock()
-	limit := (free + s.used - reserve) / share
-	s.dropOldest(func(*entry) bool { return s.used+size > limit || s.written.Len() >= maxFiles })
+	size, limit := room(e.size), (free+s.used-reserve)/share
+	isFull := func(*entry) bool { return s.used+size > limit || s.written.Len() >= maxFiles }
+	s.dropOldest(&s.spares, func(*entry) bool { return isFull(e) || s.spares.Len() >= maxSpares })
+	if e.isSpare && isFull(e) {
+		s.drop(e)
+	}
+	isGivenUp := e.place == nil
+	if !isGivenUp {
+		s.dropOldest(&s.written, isFull)
+	}
 	s.mu.Unlock()
-	if _, err = s.remove(); size > limit {
+	_, err = s.remove()
+	switch {
+	case isGivenUp:
+		return errGivenUp
+	case size > limit:
 		return ErrNoRoom
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"lockstep/internal/encoder/synthetic"
 	"lockstep/internal/ingest"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
 )
 
 func TestAChannelThatMovesToAnotherEncoderKeepsItsBacklog(t *testing.T) {
@@ -29,6 +30,8 @@ func TestAChannelThatMovesToAnotherEncoderKeepsItsBacklog(t *testing.T) {
 	if lost > 0 {
 		t.Errorf("%d segments are lost", lost)
 	}
+	kept := w.stated[0]
+	w.encoder.Replied(w.requests[0].Store, []wire.Reply{{Channel: kept.Channel, Safe: kept.Kept}})
 	if w.run(4 * made * segment); len(w.stated) > 0 {
 		t.Errorf("with nothing left, it reports %+v", w.stated)
 	}

@@ -17,7 +17,7 @@ import (
 // former is the state of such a channel. It has no maker, so the Uploader routes it and gives it the time.
 type former struct {
 	owedAt   time.Duration // the source's time when it last had a backlog
-	onlyAsks bool          // it had none, and stays only to hear what became of its maker's last input
+	onlyAsks bool          // it had none, and stays only to hear what became of its last segments and its maker's last input
 }
 
 // Follow gives the plan, before any channel is opened or closed for it. It takes up what an earlier process has left in the spool
@@ -106,7 +106,7 @@ func (ch *Channel) Close() {
 	for _, t := range ch.tracks {
 		t.abandon(func(p *parcel) bool { return p.State != Complete })
 	}
-	if cfg == nil || !ch.hasBacklog() && len(ch.asks) == 0 {
+	if cfg == nil || !ch.hasBacklog() && !ch.keepsAny() && len(ch.asks) == 0 {
 		ch.leave()
 		return
 	}
@@ -150,9 +150,11 @@ func (c *Uploader) SetHostTime(wall time.Time) {
 			continue
 		}
 		ch.SetTime(wall.Sub(ch.cfg.Epoch), false)
-		if ch.hasBacklog() {
+		switch {
+		case ch.hasBacklog():
 			ch.former.owedAt = ch.sourceNow
-		} else if ch.former.onlyAsks && len(ch.asks) == 0 || (ch.sourceNow-ch.former.owedAt).Abs() > signalLingers {
+		case ch.keepsAny():
+		case ch.former.onlyAsks && len(ch.asks) == 0, (ch.sourceNow - ch.former.owedAt).Abs() > signalLingers:
 			ch.drop()
 		}
 	}

@@ -52,6 +52,11 @@ func TestAnEncoderThatStartsWithoutAChannelSendsWhatItHadSpooled(t *testing.T) {
 		t.Errorf("the store got %v", r.got[cfg])
 	}
 	r.SetHostTime(cfg.Epoch.Add(now + 2*signalLingers))
+	if said := r.Releases(); len(said) > 0 {
+		t.Errorf("it says %v, and only one disk has its backlog", said)
+	}
+	r.say(wire.Reply{Safe: ofOneTrack(0, slots)})
+	r.SetHostTime(cfg.Epoch.Add(now + 2*signalLingers))
 	if finishWork(t, r.Spool); len(folder) > 0 || len(r.channels) > 0 {
 		t.Errorf("%d files and %d channels are left", len(folder), len(r.channels))
 	}

@@ -88,9 +88,7 @@ func (t *Track) settleLate(u *Upload, status int, message string, now time.Durat
 		p.faults++
 	}
 	if accepted {
-		isThis := func(other *parcel) bool { return other == p }
-		t.discard(&t.late.parcels, isThis)
-		t.discard(&t.parcels, isThis)
+		t.taken(p)
 		return
 	}
 	// It goes last, since a store with no room may have kept it in memory, and be able to lend the next one too.

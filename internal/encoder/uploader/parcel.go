@@ -28,7 +28,7 @@ type Segment struct {
 	Evidence *outcome.Evidence
 }
 
-// parcel is a segment that no store has taken.
+// parcel is a segment that no store has taken, or that is kept after that.
 type parcel struct {
 	Segment
 	slot      timeline.Slot
@@ -39,6 +39,8 @@ type parcel struct {
 	deferred  bool          // overload has kept it from its first try; see overload.go
 	spooled   bool          // it has been handed to the spool
 	faults    int           // tries in a row in which a store found fault with the request
+
+	overdueBytes int // its share of the Uploader's
 }
 
 // spurned reports whether a store will probably never take the parcel. One refusal may only mean

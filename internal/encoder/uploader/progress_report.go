@@ -29,7 +29,7 @@ func (c *Uploader) Report(now time.Duration) {
 	progressReports := map[*store][]wire.ProgressReport{}
 	for _, ch := range c.channels {
 		s := wire.ProgressReport{Channel: ch.topic.ID, Fingerprint: ch.topic.Fingerprint, Timed: ch.timed, Now: ch.sourceNow, Input: ch.input}
-		s.Former, s.Asks = ch.former != nil, ch.asks
+		s.Former, s.Asks, s.Kept = ch.former != nil, ch.asks, ch.keptSlots()
 		s.Pending, s.Incomplete = make([][]wire.Pending, len(ch.tracks)), ch.incomplete()
 		s.Signals, s.Standby = ch.dueSignals()
 		for i, t := range ch.tracks {
@@ -95,6 +95,7 @@ func (c *Uploader) Replied(store string, all []wire.Reply) {
 					r.advise(advice{ofTrack(reply.Later, i), ofTrack(reply.Urgent, i)})
 				}
 			}
+			t.hearCustody(from, ofTrack(reply.Safe, i), ofTrack(reply.Lacked, i))
 			t.setAside(ofTrack(reply.Gaps, i))
 			if done := ofTrack(reply.Done, i); len(done) > 0 {
 				t.discardOnDisk(wire.SetOf(done))

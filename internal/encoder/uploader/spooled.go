@@ -11,7 +11,7 @@ import (
 
 // A complete segment that a store does not take at once is also saved in the spool. After `keep` it leaves memory and is only
 // there, as all are after a restart. Such a slot is still pending, but has no parcel until its turn is near, so a long backlog
-// makes no tick longer. Its file goes when a store has taken it, or has no use for it.
+// makes no tick longer. Its file goes when its slot is safe (kept.go), or no store has a use for it.
 //
 // Invariant: no slot that is only on disk has a parcel in the track's backlog.
 
@@ -87,11 +87,14 @@ func (t *Track) openSpool() {
 	s.onlyOnDisk, t.init = s.saved, ch.uploader.Spool.Newest(s.key).Init
 }
 
-// SpoolAll saves every complete segment that no store has taken. Call it before the process ends.
+// SpoolAll saves every complete segment that is not known to be safe. Call it before the process ends.
 func (c *Uploader) SpoolAll() {
 	for _, ch := range c.channels {
 		for _, t := range ch.tracks {
 			t.save(func(*parcel) bool { return true })
+			for _, p := range t.kept.parcels {
+				t.saveSpare(p)
+			}
 		}
 		ch.saveCues()
 	}

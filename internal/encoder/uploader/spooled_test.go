@@ -127,6 +127,7 @@ func TestAnEncoderThatRestartsWithNoFeedStatesAndSendsItsBacklog(t *testing.T) {
 	if got := slices.Sorted(slices.Values(r.got[ch.cfg])); len(slices.Compact(got)) != slots-18 || got[0] != 18 {
 		t.Errorf("the store got %v", got)
 	}
+	r.say(wire.Reply{Safe: ofOneTrack(0, slots)})
 	r.Tick(0)
 	if finishWork(t, r.Spool); len(folder) > 0 {
 		t.Errorf("%d files are left", len(folder))

@@ -25,6 +25,7 @@ type Track struct {
 	parcels    []*parcel   // by slot
 	unmade     spool.Slots // that its maker has input for, and will make later
 	late       lateCopies
+	kept       kept
 	spooled    spooled
 	routes     []*route
 	incomplete [2]timeline.Slot // one past the newest, by slot number modulo their count
@@ -86,6 +87,7 @@ func (t *Track) reroute(tenures config.Tenures) {
 
 func (t *Track) close() {
 	t.routes = nil
+	t.release(t.kept.slots())
 	t.abandonOnDisk(t.spooled.onlyOnDisk)
 	t.abandon(func(*parcel) bool { return true })
 }
@@ -263,7 +265,7 @@ func (c *Uploader) Answered(u *Upload, status int, message string, now time.Dura
 	r.store.drain(now)
 }
 
-// settle drops one of the upload's parcels if the store now has the best of it.
+// settle ends the tries of one of the upload's parcels, if the store now has the best of it.
 func (t *Track) settle(u *Upload, p *parcel, status int) {
 	accepted, sentAsItIs := status/100 == 2, p != u.newest() || u.state == p.State
 	p.upload, p.broken, p.tried = nil, true, u.last.Last && !accepted
@@ -271,15 +273,14 @@ func (t *Track) settle(u *Upload, p *parcel, status int) {
 	if p.faults++; !findsFault(status) || lacksInit {
 		p.faults = 0
 	}
-	isThis := func(other *parcel) bool { return other == p }
 	switch {
 	case accepted && u.last.Last && sentAsItIs:
-		t.discard(&t.parcels, isThis)
+		t.taken(p)
 		if p.isFromSpool() {
 			t.recallOldest(u.route)
 		}
 	case !accepted && !lacksInit && u.last.Last && t.channel.uploader.Terms.NoResends:
-		t.abandon(isThis)
+		t.abandon(func(other *parcel) bool { return other == p })
 	}
 }
 

@@ -1,5 +1,5 @@
-// Package uploader gets an encoder's segments to its site's stores. It keeps each one until a store has
-// taken it, sends live ones first, and tells the stores the source's time and what is still pending.
+// Package uploader gets an encoder's segments to its site's stores. It keeps each one until its slot is
+// safe at two sites, sends live ones first, and tells the stores the source's time and what is still pending.
 // It knows nothing of how segments are made: see Body.
 //
 // An Uploader is a state machine. It starts no goroutine, reads no clock and does no I/O: its host calls it
@@ -60,6 +60,8 @@ type Uploader struct {
 	site     outcome.Site
 	name     string
 	greets   []string // see storesToGreet
+
+	overdueBytes int // see kept.go
 }
 
 // Channel is one channel's part of an Uploader.
@@ -165,6 +167,7 @@ func (c *Uploader) Tick(now time.Duration) {
 			}
 			t.rest(now)
 			t.tendSpool()
+			t.tendKept()
 			t.abandon(t.hasLapsed)
 			t.pump(now)
 		}

@@ -168,6 +168,9 @@ func (n *node) forward(w http.ResponseWriter, r *http.Request, to forwarding) er
 	defer response.Body.Close()
 	answer, _ := io.ReadAll(io.LimitReader(response.Body, maxAnswer)) // the status says enough without it
 	body.stop()
+	if custody := response.Header.Get(wire.CustodyHeader); custody != "" {
+		w.Header().Set(wire.CustodyHeader, custody)
+	}
 	if len(answer) == 0 {
 		mtls.AnswerAndStay(w, r, response.StatusCode)
 	} else {

@@ -65,9 +65,23 @@ func (n *node) serveIngest(w http.ResponseWriter, r *http.Request) {
 	case unknown != nil:
 		err = unknownPath{unknown, r.URL.Path}
 	default:
-		note, err = n.ingest(r, to, from.Role == pki.Store && forwardedFor(r) == "", func(u *reader) error { return readBody(u, u.buffer[:], http.NewResponseController(w), r) })
+		var first, end timeline.Slot
+		note, err = n.ingest(r, to, from.Role == pki.Store && forwardedFor(r) == "", func(u *reader) error {
+			defer func() { first, end = u.Slots() }()
+			return readBody(u, u.buffer[:], http.NewResponseController(w), r)
+		})
+		if err == nil && first < end {
+			n.stateCustody(w, store.Ref{Channel: to.Channel, Track: to.track, Slot: first}, end)
+		}
 	}
 	n.answerUpload(w, r, to, note, err)
+}
+
+// stateCustody tells an encoder whether it may forget the slots that it has just uploaded.
+func (n *node) stateCustody(w http.ResponseWriter, first store.Ref, to timeline.Slot) {
+	n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
+		w.Header().Set(wire.CustodyHeader, core.CustodyOf(first, to).String())
+	})
 }
 
 func isEmpty(w http.ResponseWriter, r *http.Request) bool {
@@ -93,7 +107,7 @@ func (n *node) judgeUpload(to address, path, from, note string, err error) (stat
 		channel, track := to.names()
 		n.refused(channel, track, err, "path", path, "from", from)
 	} else if to.isForOwnEncoder() && n.voter.overworked.Load() {
-		status = http.StatusAccepted // it is saved, and Lockstep's own encoder is to hold back its backlog
+		status = http.StatusAccepted // it is on disk, and Lockstep's own encoder is to hold back its backlog
 	}
 	n.metrics.uploads.add(status)
 	return status, note

@@ -54,6 +54,7 @@ func (n *node) serveProgressReports(w http.ResponseWriter, r *http.Request) {
 		}
 		if reply, some := core.Reply(channels[i]); some {
 			core.AnswerAsks(channels[i], all[i].Asks, &reply)
+			core.AnswerKept(channels[i], all[i].Kept, &reply)
 			replies = append(replies, reply)
 		}
 	})

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"lockstep/internal/base/codec"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/fields"
@@ -13,6 +15,24 @@ type LateOffer struct {
 	Channel  string // the channel's name, if the sender's plan no longer has it
 	Init     []byte // empty for a store that is not asked to fetch it
 	Held     bool   // the store has that copy on disk, or one that is as good
+	// These need outcome.Accounted.
+	Lost   bool       // the sender has had that copy, and cannot read it any more
+	Upload LateUpload // of a copy that is Unjudged
+}
+
+// LateUpload is when a late copy came from its encoder. With it, a second site can judge the encoder's clock if the first is lost.
+type LateUpload struct {
+	Behind  time.Duration // since its slot began
+	Segment time.Duration // 0 if nothing is known
+	Parts   int64         // slots in a segment
+}
+
+// Code writes or reads a LateUpload.
+func (u *LateUpload) Code(c *codec.Coder) {
+	codec.Int(c, &u.Behind)
+	codec.Int(c, &u.Segment)
+	codec.Int(c, &u.Parts)
+	c.Check(u.Segment >= 0 && 0 <= u.Parts && u.Parts <= 1<<10, "a late copy's timing")
 }
 
 func (*LateOffer) kind() kind { return 82 }
@@ -26,5 +46,9 @@ func (m *LateOffer) code(c *codec.Coder) {
 	}
 	codec.Bytes(c, &m.Channel)
 	codec.Bytes(c, &m.Init)
+	if c.Later() {
+		codec.Bool(c, &m.Lost)
+		m.Upload.Code(c)
+	}
 	c.Check(m.Track < config.MaxTracks && !m.IsGap(), "a late copy is of no segment")
 }

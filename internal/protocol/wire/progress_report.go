@@ -48,6 +48,8 @@ type ProgressReport struct {
 	Asks []Pending
 	// Held needs outcome.Recorded.
 	Held []HeldEvidence
+	// Kept has, like Pending, the slots that a store has taken and the encoder still has. It is nil if there are none. The reply says which are safe.
+	Kept [][]Pending
 }
 
 // Pending is the slots [From, To).
@@ -80,18 +82,21 @@ func codeProgressReport(c *codec.Coder, s *ProgressReport) {
 	s.Input.code(c)
 	codec.Optional(c, &s.Feeds, (*anchor.Report).Code)
 	cue.CodeSignals(c, &s.Standby)
-	isPushed := s.Input.OnlyThrough != ""
-	if s.Former || s.Asks != nil || s.Held != nil || isPushed || c.Reading() && c.More() {
+	goesOn := s.Input.OnlyThrough != "" || s.Kept != nil
+	if s.Former || s.Asks != nil || s.Held != nil || goesOn || c.Reading() && c.More() {
 		codec.Bool(c, &s.Former)
 	}
-	if s.Asks != nil || s.Held != nil || isPushed || c.Reading() && c.More() {
+	if s.Asks != nil || s.Held != nil || goesOn || c.Reading() && c.More() {
 		codeRanges(c, &s.Asks)
 	}
-	if s.Held != nil || isPushed || c.Reading() && c.More() {
+	if s.Held != nil || goesOn || c.Reading() && c.More() {
 		codeHeldEvidence(c, &s.Held)
 	}
-	if isPushed || c.Reading() && c.More() {
+	if goesOn || c.Reading() && c.More() {
 		codec.Bytes(c, &s.Input.OnlyThrough)
+	}
+	if s.Kept != nil || c.Reading() && c.More() {
+		codePending(c, &s.Kept)
 	}
 	c.EndFrame(frame)
 }

@@ -21,6 +21,8 @@ type Reply struct {
 	Anchors *anchor.Answer
 	// Aired and Lost answer ProgressReport.Asks, by track: the slots that need no input any more, and those that are gaps. The rest are undecided.
 	Aired, Lost [][]Pending
+	// Safe and Lacked answer ProgressReport.Kept: the slots that have media at two sites or need none, and those of which the store has no copy.
+	Safe, Lacked [][]Pending
 }
 
 // AppendReplies appends the body of the answer to a post of progress reports.
@@ -44,11 +46,11 @@ func codeReply(c *codec.Coder, r *Reply) {
 	codePending(c, &r.Later)
 	codePending(c, &r.Urgent)
 	r.Voters.code(c)
-	hasFeed := r.Published != nil || r.Anchors != nil || r.Aired != nil
-	if r.Gaps != nil || hasFeed || c.Reading() && c.More() {
+	goesOn := r.Published != nil || r.Anchors != nil || r.Aired != nil || r.Safe != nil
+	if r.Gaps != nil || goesOn || c.Reading() && c.More() {
 		codePending(c, &r.Gaps)
 	}
-	if hasFeed || c.Reading() && c.More() {
+	if goesOn || c.Reading() && c.More() {
 		codec.Slice(c, &r.Published, config.MaxTracks, func(c *codec.Coder, f *config.Format) {
 			codec.Bytes(c, &f.Colour)
 			codec.Int(c, &f.Aspect.Width)
@@ -56,10 +58,14 @@ func codeReply(c *codec.Coder, r *Reply) {
 		})
 		codec.Optional(c, &r.Anchors, (*anchor.Answer).Code)
 	}
-	if r.Aired != nil || c.Reading() && c.More() {
+	if r.Aired != nil || r.Safe != nil || c.Reading() && c.More() {
 		codePending(c, &r.Aired)
 		codePending(c, &r.Lost)
 		c.Check(max(len(r.Aired), len(r.Lost)) <= config.MaxTracks, "a reply has too many tracks")
+	}
+	if r.Safe != nil || c.Reading() && c.More() {
+		codePending(c, &r.Safe)
+		codePending(c, &r.Lacked)
 	}
 	c.EndFrame(frame)
 }

@@ -102,6 +102,7 @@ var samples = []Message{
 	&Outcome{From: 7, To: 8, Choice: outcome.Choice{Value: outcome.Value{Provenance: outcome.Provenance{0x82, 1, 2, 3, 4}}}},
 	&Recalled{Signals{All: []cue.Signal{{Section: "\xfc", At: 9, Sent: 5}}}},
 	&LateOffer{LateCopy: LateCopy{Track: 1, Slot: 7, Value: media, Maker: 2, Flawed: true}, Unjudged: true, Channel: "news", Init: []byte{1}},
+	&LateOffer{LateCopy: LateCopy{Slot: 7, Value: media}, Init: []byte{}, Lost: true, Upload: LateUpload{Behind: 9, Segment: 2, Parts: 1}},
 }
 
 var someBlackouts = Blackouts{Edition: 5, All: []config.Blackout{{From: 7, To: 9, Outputs: []string{"abroad"}}}}

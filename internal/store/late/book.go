@@ -21,6 +21,7 @@ import (
 	"lockstep/internal/base/minheap"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 )
@@ -50,6 +51,7 @@ type Origin struct {
 	Unsure bool
 	// Second says that the store holds it for another site's.
 	Second bool
+	Upload wire.LateUpload // of one that was doubted
 }
 
 // outranks reports whether a copy is worth keeping in place of another of the same slot.
@@ -100,8 +102,9 @@ type entry struct {
 	state
 	answers []answer
 	// These are not saved, so after a start another site is asked again.
-	asks      int
-	hasSecond bool
+	asks     int
+	partner  string // the store of another site that has the slot too
+	isOrphan bool   // it has had one, which is lost
 
 	changedAt  time.Duration
 	hasVisitor bool // Book.visits has it
@@ -179,7 +182,7 @@ func (b *Book) set(e *entry, next state, now time.Duration) (do Actions) {
 		do.Retain = []Copy{next.copy}
 	}
 	if next.copy.Value != e.copy.Value || next.Origin != e.Origin {
-		e.answers, e.asks, e.hasSecond = nil, 0, false
+		e.answers, e.asks, e.partner = nil, 0, ""
 	}
 	b.counts.add(e.state, -1)
 	b.counts.add(next, 1)
@@ -254,7 +257,7 @@ func (b *Book) Len() int { return b.count }
 func (b *Book) HasRoom(key Key) bool { return b.count < MaxSlots || b.find(key) != nil }
 
 // Take is given a durable copy, and retains it unless the slot has as good a one. An upload that began while there
-// was room is taken even if there is none now, since its encoder is told that it is saved.
+// was room is taken even if there is none now, since its encoder is told that it is on disk.
 func (b *Book) Take(key Key, c Copy, origin Origin, now time.Duration) Actions {
 	if b.Covers(key, origin) {
 		return Actions{}
@@ -297,13 +300,13 @@ func (b *Book) Regain(key Key, c Copy, now time.Duration) Actions {
 // planVisit sees that an entry is looked at again, unless it only waits for the archives.
 func (b *Book) planVisit(e *entry, now time.Duration) {
 	wait := policy.LateRecheck
-	if e.needsSecond() && e.Verdict != Doubted {
+	if e.needsPartner() && e.Verdict != Doubted {
 		wait *= time.Duration(min(1+e.asks/asksPerPeer, maxAskRounds))
 	}
 	if e.done {
 		wait = max(wait, e.changedAt+policy.LateLinger-now)
 	}
-	onlyWaits := e.held && e.Verdict != Doubted && !e.needsSecond()
+	onlyWaits := e.held && e.Verdict != Doubted && !e.needsPartner()
 	if !e.hasVisitor && !onlyWaits {
 		e.hasVisitor = true
 		b.visits.Push(visit{now + wait, e.Key})
@@ -326,11 +329,8 @@ func (b *Book) NextDue(now time.Duration) (Key, bool) {
 func (b *Book) Visit(key Key, scene Scene) Actions {
 	e := b.find(key)
 	age, isGone := scene.Now-e.changedAt, !e.isSafe() && !scene.IsLent
-	if e.Second { // only its first's store can judge it, and if that stays silent nobody can
-		scene.Verdict = Doubted
-		if age >= scene.Patience {
-			scene.Verdict = SlowClock
-		}
+	if e.Second && e.Verdict == Doubted {
+		scene.Verdict = b.judgeSecond(e, age >= scene.Patience)
 	}
 	switch {
 	case e.done && age >= policy.LateLinger, isGone && age >= scene.Patience:

@@ -93,6 +93,11 @@ func (p *Pace) Verdict(n timeline.Slot, now, segment time.Duration) Verdict {
 	return Doubted
 }
 
+// showsBacklog reports whether the uploads have changed their distance from the present, and did not end at a steady one.
+func (p *Pace) showsBacklog() bool {
+	return p.present.steady.Slot > p.present.from && !p.present.isSteadyFor(steadySegments)
+}
+
 func (s *sequence) has(n timeline.Slot) bool {
 	return s.last != Upload{} && s.from <= n && n <= s.last.Slot
 }

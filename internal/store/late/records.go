@@ -60,6 +60,9 @@ func (r *Record) Code(c *codec.Coder) {
 			codec.Bool(c, flag)
 		}
 	}
+	if r.Upload.Segment != 0 || c.Reading() && c.More() {
+		r.Upload.Code(c)
+	}
 	if slow {
 		r.Verdict = SlowClock
 	} else if doubted {

@@ -45,6 +45,7 @@ type Keeper struct {
 	channels map[uint64]*Channel
 	regions  []string // the plan's
 	fetching map[late.Key]bool
+	partners []partner
 }
 
 // NewKeeper returns one with no channels.

@@ -4,22 +4,28 @@ import (
 	"slices"
 
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/health"
 	"lockstep/internal/store/late"
+	"lockstep/internal/store/policy"
 	"lockstep/internal/store/slots"
 )
 
 // This file gets each late copy to a second site, by the rules in late/second.go.
 
 // offerToSite offers slot n's copy to a store of another site, unless one has the slot. The other stores only hear of it,
-// since one of them may have been asked before, and be waiting for the verdict. One that has missed that asks for it in the same way.
+// since one of them may have been asked before, and be waiting for the verdict. One that has missed that asks for it in the same way,
+// and one whose copy has gone bad says so.
 func (t *Track) offerToSite(n timeline.Slot) {
 	ch := t.ch
 	offer, round, due := ch.LateCopies.ToSecond(t.LateKey(n))
 	if !due {
-		var asksForVerdict bool
-		if offer, asksForVerdict = ch.LateCopies.Unjudged(t.LateKey(n)); !asksForVerdict {
+		var asks bool
+		if offer, asks = ch.LateCopies.Unjudged(t.LateKey(n)); !asks && ch.keeper.gate.Writes(outcome.Accounted) {
+			offer, asks = ch.LateCopies.Missed(t.LateKey(n))
+		}
+		if !asks {
 			return
 		}
 	}
@@ -48,6 +54,7 @@ func (t *Track) Admits(n timeline.Slot) bool {
 func (t *Track) Confirm(p *health.Peer, offer *wire.LateOffer) (has bool) {
 	book, key := &t.ch.LateCopies, t.LateKey(offer.Slot)
 	t.carryOut(offer.Slot, book.Rejudge(key, offer, t.ch.Clock.Running()))
+	t.ch.keeper.HearHolder(p, key, offer)
 	if judged, knows := book.Judged(key, offer); knows {
 		t.ch.Tell(p, &judged)
 	}
@@ -55,6 +62,37 @@ func (t *Track) Confirm(p *health.Peer, offer *wire.LateOffer) (has bool) {
 		t.ch.Tell(p, &wire.LateOffer{LateCopy: offer.LateCopy, Unjudged: offer.Unjudged, Held: true})
 	}
 	return has
+}
+
+// HearHolder takes what a message shows of p's own copy.
+func (k *Keeper) HearHolder(p *health.Peer, key late.Key, m *wire.LateOffer) {
+	k.watchPartners()
+	if !slices.ContainsFunc(k.partners, func(known partner) bool { return known.Peer == p }) {
+		k.partners = append(k.partners, partner{p, p.Stamp.Incarnation})
+	}
+	if m.Held {
+		k.book.LateCopies.HearHeld(key, p.Name, m)
+	} else {
+		k.book.LateCopies.HearOffer(key, p.Name, m, k.book.Clock.Running())
+	}
+}
+
+// partner is a store that has said that it holds some late copy.
+type partner struct {
+	*health.Peer
+	incarnation uint32
+}
+
+// watchPartners has the copies offered again whose partner has forgotten its own, or is presumed down.
+func (k *Keeper) watchPartners() {
+	k.partners = slices.DeleteFunc(k.partners, func(p partner) bool {
+		isDown := !p.Live() && k.book.Clock.RanSince(p.PromptAt) >= policy.PresumedDown
+		isLost := isDown || p.Stamp.Incarnation != p.incarnation
+		if isLost {
+			k.book.LateCopies.LoseStore(p.Name, k.book.Clock.Running())
+		}
+		return isLost
+	})
 }
 
 // BeginFetch reports whether a second copy may be fetched now. If so, EndFetch must follow.

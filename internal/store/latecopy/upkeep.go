@@ -18,6 +18,7 @@ func (k *Keeper) Tick() {
 	if !k.book.Self.Started() || k.book.Clock.Overworked() {
 		return
 	}
+	k.watchPartners()
 	for range lateEffort {
 		key, due := k.book.LateCopies.NextDue(k.book.Clock.Running())
 		if !due {

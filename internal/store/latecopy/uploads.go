@@ -64,10 +64,13 @@ func (t *Track) notePace(cfg *config.Channel, n timeline.Slot, behind time.Durat
 }
 
 // ownOrigin returns that of a copy which this site's encoder has just uploaded.
-func (t *Track) ownOrigin(n timeline.Slot, flawed bool) late.Origin {
+func (t *Track) ownOrigin(cfg *config.Channel, n timeline.Slot, flawed bool) late.Origin {
 	origin := late.Origin{Maker: outcome.Only(t.ch.Site), Flawed: flawed}
 	if t.pace.Doubts(n) {
 		origin.Verdict = late.Doubted
+	}
+	if origin.Verdict == late.Doubted && t.ch.keeper.gate.Writes(outcome.Accounted) {
+		origin.Upload = wire.LateUpload{Behind: t.ch.Clock.Now.Wall.Sub(cfg.Start(n)), Segment: cfg.SegmentDuration(), Parts: cfg.Slots(1)}
 	}
 	return origin
 }
@@ -76,7 +79,7 @@ func (t *Track) ownOrigin(n timeline.Slot, flawed bool) late.Origin {
 func (t *Track) Keep(n timeline.Slot, c slots.Copy, isOwn bool) {
 	var origin late.Origin // the store fetched it for the vote, and judged its maker then
 	if isOwn {
-		origin = t.ownOrigin(n, t.flaws.TakeLateFlaws(t.Track, n))
+		origin = t.ownOrigin(t.ch.Cfg, n, t.flaws.TakeLateFlaws(t.Track, n))
 	}
 	origin.Unsure = !t.IsGap(n)
 	if t.Init(c.Init) != nil && c.At != (medialog.Location{}) && !t.ch.TakenDown.Has(n) {
@@ -89,7 +92,7 @@ func (t *Track) KeepArchived(cfg *config.Channel, n timeline.Slot, c slots.Copy,
 	if !cfg.IsCutByCluster() {
 		t.notePace(cfg, n, t.ch.Clock.Now.Wall.Sub(cfg.Start(n)), true)
 	}
-	origin := t.ownOrigin(n, flawed)
+	origin := t.ownOrigin(cfg, n, flawed)
 	origin.Unsure = true
 	t.ch.keeper.save(t.ch.LateCopies.Name(t.ch.ID, cfg.Name))
 	t.take(n, c, origin)
@@ -155,7 +158,7 @@ func (t *Track) forgotten() span.Set[timeline.Slot] { return span.Range(0, t.Gap
 func (t *Track) Lend(n timeline.Slot) {
 	book := &t.ch.LateCopies
 	if loan := t.ch.keeper.loans.Of(t.Track, n); loan != nil {
-		t.carryOut(n, book.Lend(t.LateKey(n), loan.Value, t.ownOrigin(n, loan.Flawed), t.ch.Clock.Running()))
+		t.carryOut(n, book.Lend(t.LateKey(n), loan.Value, t.ownOrigin(t.ch.Cfg, n, loan.Flawed), t.ch.Clock.Running()))
 	}
 }
 
@@ -169,7 +172,9 @@ func (t *Track) ListGaps(reply *wire.Reply) {
 	for i, done := range all {
 		for from, to := range t.GapsWithin(done.From, done.To).Union(t.forgotten().Intersect(span.Range(done.From, done.To))).Ranges() {
 			for n := from; n < to; n++ {
-				if !t.Takes(n) || !t.ch.LateCopies.Lacks(t.LateKey(n)) {
+				book, key := &t.ch.LateCopies, t.LateKey(n)
+				isSafe := book.IsAtTwoSites(key) || book.IsDone(key) // otherwise the encoder is to go on keeping it
+				if !t.Takes(n) || isSafe && !book.Lacks(key) {
 					continue
 				}
 				if reply.Gaps == nil {

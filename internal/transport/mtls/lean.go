@@ -27,7 +27,7 @@ func AnswerAndStay(w http.ResponseWriter, r *http.Request, status int) {
 		w.WriteHeader(status)
 		return
 	}
-	c := connectionOf(r)
+	c, header := connectionOf(r), w.Header().Clone()
 	c.lean.Store(true)
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
@@ -42,7 +42,7 @@ func AnswerAndStay(w http.ResponseWriter, r *http.Request, status int) {
 	l := &lean{conn: conn, state: r.TLS, from: r.RemoteAddr, ctx: context.WithValue(all.serving, connectionKey{}, c)}
 	l.source = io.LimitedReader{R: io.MultiReader(bytes.NewReader(bytes.Clone(early)), conn)}
 	l.in = bufio.NewReader(&l.source)
-	l.answer = answer{Conn: conn, header: http.Header{}, status: status}
+	l.answer = answer{Conn: conn, header: header, status: status}
 	for again := l.answer.finish() == nil; again; {
 		again = l.serveNext(all.serve)
 	}
