@@ -8,10 +8,15 @@ The watch then found it in the live window. The judge does not rule on it, but c
 
 **Wrong guess.** That the cheaper rig had made it so. In a pair of runs side by side, its source was running 1.7 s before the start, and that of `6de71d87` 2.2 s. A node's start-up before it reads its file takes about 78 ms of processor time in both.
 
-**Not changed.** The gap is right, and drills need a machine on which their nodes start in time.
+**Fix.** The drill reads from its nodes' logs when the last of the source and the encoders began to run. The judge counts the gaps of slots that started before then as `opening_gaps`, and all others as `gaps`.
+So a cluster that begins with a gap though they ran in time still fails the tests that demand none, and opening gaps satisfy no test that demands some. No verdict changes: a gap that was avoidable still is.
+`TestLargeHostsGrowOnAirAndOneDies` goes by the same moment. The test of shards, whose cluster is not a drill's, demands a gap that was listed while they watched.
+
+**Cost.** None that was measured. The gap itself is right, and is still there.
+
+**Tests.** `TestAGapOpensAChannelOnlyIfItsSlotStartedUnfed` and `TestAClusterIsFedOnceItsLastEncoderHasBegun`. Of four drills that shared three cores, three had 6 to 24 opening gaps, and none had another. All four were starved later on, and failed for lateness.
 
 **Taken back.** For a while the drill made its cluster anew, with a later start, if a live window had a gap before the first fault. That would also have passed a product that begins with a gap now and then.
-A sound form would go by when the source and the encoders really began.
 
 **What failed.** Waiting until the gaps had left the live window. Viewers who rewind still found them, in nine runs of ten.
 

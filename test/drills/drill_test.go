@@ -160,7 +160,7 @@ func TestObserversShareAClusterThatIsBrokenFromOutside(t *testing.T) {
 	t.Log(output)
 	rig.Must(t, err)
 	var report judge.Report
-	if readJSON(t, file, &report); report.Seen.Playlists != channels*6*4 || report.Seen.Gaps == 0 || report.Lag.WindowMedia.Count == 0 || len(report.Faults.Outages) == 0 {
+	if readJSON(t, file, &report); report.Seen.Playlists != channels*6*4 || report.Lag.Gaps.Count == 0 || report.Lag.WindowMedia.Count == 0 || len(report.Faults.Outages) == 0 {
 		t.Error("the merged report lacks playlists, the source's gaps or the loss of the site")
 	}
 }

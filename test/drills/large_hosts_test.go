@@ -14,6 +14,7 @@ import (
 
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/verify/drill"
 	"lockstep/internal/verify/judge"
 	"lockstep/test/rig"
 )
@@ -74,7 +75,22 @@ func TestLargeHostsGrowOnAirAndOneDies(t *testing.T) {
 	}
 	var verdict judge.Report
 	readJSON(t, report, &verdict)
-	if verdict.Channels != channels || verdict.Seen.Gaps > 0 || verdict.Lag.Excused.Count > 0 {
+	if verdict.Channels != channels || hasGapOnceFed(t, file, verdict) || verdict.Lag.Excused.Count > 0 {
 		t.Errorf("every slot should be media, and on time:\n%v", &verdict)
 	}
+}
+
+// hasGapOnceFed reports whether a check has seen other gaps than those of the slots that started before the source and the encoders ran.
+func hasGapOnceFed(t *testing.T, file string, verdict judge.Report) bool {
+	cluster, err := config.Load(file)
+	rig.Must(t, err)
+	fed, err := drill.FedFrom(filepath.Join(filepath.Dir(file), "logs"))
+	rig.Must(t, err)
+	unfed, lastEnd := 0, time.Time{}
+	for _, ch := range cluster.Channels {
+		unfed += len(ch.Tracks) * int(max(0, ch.SlotFrom(fed)-ch.First))
+		lastEnd = ch.Start(ch.SlotFrom(fed)) // they have one grid
+	}
+	isLaterGap := func(p judge.Point) bool { return p.Gaps.Count > 0 && p.At > lastEnd.Sub(verdict.Start).Seconds()+1 }
+	return verdict.Seen.Gaps > unfed || slices.ContainsFunc(verdict.Series, isLaterGap)
 }

@@ -142,6 +142,9 @@ func (d *Drill) run(ctx context.Context, c *config.Cluster, steps []scenario.Ste
 		return nil, err
 	}
 	direction := &director{stage: st, harm: harm{c, target, plan}, start: start, duration: s.Duration, progress: d.Progress, fail: d.fail, faults: judge.Faults{Complete: st != nil}}
+	if st != nil {
+		direction.faults.Fed = st.fed
+	}
 	direction.control = client.Of(c, creds)
 	if d.Shard.Index != 0 {
 		steps = nil // the first does them

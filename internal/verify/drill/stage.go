@@ -28,6 +28,7 @@ type stage struct {
 	actors  map[string]*actor
 	fail    func(error)
 	keys    spekemock.Server
+	fed     time.Time // see judge.Faults
 }
 
 // build writes the files and opens the relays. It starts no node.
@@ -122,7 +123,11 @@ func (st *stage) open(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	return st.AwaitLive(ctx)
+	err := st.AwaitLive(ctx)
+	if err == nil {
+		st.fed, err = FedFrom(filepath.Join(st.dir, "logs"))
+	}
+	return err
 }
 
 // noteCrashes looks for nodes that have ended unasked.

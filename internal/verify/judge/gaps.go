@@ -32,6 +32,8 @@ func (t *track) judgeGaps() {
 		case gap && t.isBlackedOut(slot):
 			t.report.Seen.BlackedOut++
 			continue
+		case gap && t.beganUnfed(slot):
+			t.report.Seen.OpeningGaps++
 		case gap:
 			t.report.Seen.Gaps++
 		default:
@@ -53,6 +55,11 @@ func (t *track) judgeGaps() {
 			t.blame(Invented, slot, "listed as media, though every site missed some of its frames")
 		}
 	}
+}
+
+// beganUnfed reports whether a slot started before the source and the encoders ran. That says how its gap is counted, and excuses none.
+func (t *track) beganUnfed(slot int64) bool {
+	return time.Unix(0, t.grid.Bounds(slot).Start).Before(t.record.Faults.Fed)
 }
 
 // inputs returns each site's input for those of the slots that any loss hit.

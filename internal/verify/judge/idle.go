@@ -13,7 +13,7 @@ const idleShown = 10
 // channel with any bad slot is left to its violations.
 func (tr *trial) noteIdle(ch *Channel, before Seen, badBefore int) {
 	r := tr.report
-	slots, gaps := r.Seen.Slots-before.Slots, r.Seen.Gaps-before.Gaps
+	slots, gaps := r.Seen.Slots-before.Slots, r.Seen.Gaps+r.Seen.OpeningGaps-before.Gaps-before.OpeningGaps
 	switch {
 	case r.BadSlots > badBefore:
 	case slots == 0:

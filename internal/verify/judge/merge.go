@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/big"
@@ -31,6 +32,7 @@ func (f *Faults) add(more Faults) {
 	f.Outages = append(f.Outages, more.Outages...)
 	f.Windows = append(f.Windows, more.Windows...)
 	f.Refusals = append(f.Refusals, more.Refusals...)
+	f.Fed = cmp.Or(f.Fed, more.Fed)
 }
 
 // CheckFaults makes sure that every outage names a part and places that the cluster has.

@@ -236,6 +236,8 @@ type Faults struct {
 	Windows  []Window `json:"windows" yaml:"windows,omitempty"` // periods whose lag is also reported apart
 
 	Refusals []Refusal `json:"refusals,omitempty" yaml:"-"`
+	// Fed is when a new cluster's source and encoders had all begun to run, if a drill started them.
+	Fed time.Time `json:"fed,omitzero" yaml:"-"`
 }
 
 // Refusal says that the API did not confirm a channel's start or end, which the observers had been told to expect.

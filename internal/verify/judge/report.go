@@ -95,8 +95,9 @@ type Seen struct {
 	Slots        int `json:"slots"`       // distinct slots of a track
 	BlackedOut   int `json:"blacked_out"` // slots that have a blackout's slate, and so are no gaps
 	Gaps         int `json:"gaps"`
-	SourceGaps   int `json:"source_gaps"` // of those, the ones excused only by frames that were late or never made
-	Black        int `json:"black"`       // segments that were read, and had black input in them
+	SourceGaps   int `json:"source_gaps"`  // of those, the ones excused only by frames that were late or never made
+	OpeningGaps  int `json:"opening_gaps"` // not among them: those of slots that started before a drill's source and encoders ran
+	Black        int `json:"black"`        // segments that were read, and had black input in them
 	Bodies       int `json:"bodies"`
 	Segments     int `json:"segments"`      // distinct segments among the bodies
 	Saved        int `json:"saved"`         // times that two sites showed the listed bytes
@@ -136,6 +137,9 @@ func (r *Report) String() string {
 		seen.Manifests, float64(seen.Manifests)/r.Seconds, seen.Bodies, seen.Refused, seen.Saved, seen.SavedUnknown)
 	if seen.BlackedOut > 0 {
 		line("%d slots have a blackout's slate.", seen.BlackedOut)
+	}
+	if seen.OpeningGaps > 0 {
+		line("%d more are gaps because the channels started before the source and the encoders ran.", seen.OpeningGaps)
 	}
 	if seen.SourceGaps > 0 {
 		line("%d gaps are put down to frames that were late or never made. Unless a fault did that, the source could not keep up.", seen.SourceGaps)
