@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -23,7 +24,8 @@ type Options struct {
 	Edit         func(*config.Cluster) // alters the generated cluster before it is saved
 }
 
-// Cluster is a test's cluster. It ends with the test, whose output gets the nodes' logs if it failed.
+// Cluster is a test's cluster. It ends with the test, whose output gets the ends of the nodes' logs if it failed.
+// With go test -artifacts, the whole logs are then kept too.
 type Cluster struct {
 	*local.Cluster
 	Dir  string // has cluster.yaml, so it serves as the --dir of operators' commands
@@ -87,6 +89,9 @@ func (c *Cluster) end() {
 	c.Processes.Kill()
 	if !c.t.Failed() {
 		return
+	}
+	if err := os.CopyFS(filepath.Join(c.t.ArtifactDir(), fmt.Sprint("logs-", c.Port)), os.DirFS(filepath.Join(c.Dir, "logs"))); err != nil {
+		c.t.Log("the nodes' logs were not kept:", err)
 	}
 	for _, p := range c.Processes {
 		if tail, err := p.LogTail(); err == nil {
