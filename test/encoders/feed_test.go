@@ -4,9 +4,7 @@ package encoders
 
 import (
 	"bytes"
-	"fmt"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -37,7 +35,7 @@ func (b *broadcast) run(slots int, story func(*broadcast)) {
 		b.startEncoder(site, "ffmpeg")
 	}
 	story(b)
-	b.sleepUntil(slots, time.Second)
+	b.sleepUntil(slots, 0)
 	b.check(3, slots)
 }
 
@@ -71,10 +69,15 @@ func (b *broadcast) stopEncoder(site int) {
 }
 
 // check decodes what a viewer gets for some slots, each stretch with the init segment that it names.
+// The last must be listed within three segments of its end, as is promised.
 func (b *broadcast) check(from, to int) {
+	var playlists []string
 	for _, track := range b.ch.Tracks {
-		base := fmt.Sprintf("%s/live/%s/%s/", b.Viewers(0), b.ch.Name, track.Name)
-		playlist := string(b.get(base + "media.m3u8?start=" + b.at(from, 0).UTC().Format(time.RFC3339) + "&end=" + b.at(to, 0).UTC().Format(time.RFC3339)))
+		playlist := awaitRecording(b.t, trackURL(b.Cluster, 0, b.ch, track), b.ch, b.first+int64(from), b.first+int64(to), time.Until(b.at(to+3, 0)))
+		playlists = append(playlists, string(playlist))
+	}
+	for i, track := range b.ch.Tracks {
+		base, playlist := trackURL(b.Cluster, 0, b.ch, track), playlists[i]
 		if strings.Contains(playlist, "EXT-X-GAP") || strings.Count(playlist, "#EXTINF") != to-from {
 			b.t.Fatalf("%s has a gap, or not %d slots:\n%s\n%s", base, to-from, playlist, b.Run("status", "--channel", b.ch.Name))
 		}
@@ -99,10 +102,7 @@ func (b *broadcast) check(from, to int) {
 
 func (b *broadcast) get(url string) (body []byte) {
 	rig.Eventually(b.t, 20*time.Second, func() (err error) {
-		var status int
-		if status, body, err = rig.Get(b.t, http.DefaultClient, url); err == nil && status != http.StatusOK {
-			err = fmt.Errorf("%s: status %d: %s", url, status, body)
-		}
+		body, err = getOK(b.t, url)
 		return err
 	})
 	return body

@@ -82,9 +82,8 @@ func TestThreeFFmpegsSurviveARestart(t *testing.T) {
 		}
 	}
 
-	// The first site is the one whose pictures are preferred. From slot 6 on it is the only one
-	// left, so those slots are there only if it has rejoined on the right number and boundary.
-	const slots = 10
+	// The first site is the one whose pictures are preferred. For the last four slots it is the only one
+	// left, so those are there only if it has rejoined on the right number and boundary.
 	sleepInto(-1)
 	for site := range running {
 		start(site)
@@ -94,8 +93,15 @@ func TestThreeFFmpegsSurviveARestart(t *testing.T) {
 	sleepInto(5)
 	start(0)
 	sleepInto(6)
+	// Only the other two make slot 5, and an ffmpeg stays late by as long as it took to start.
+	for _, ch := range c.Config.Channels {
+		for _, track := range ch.Tracks {
+			awaitRecording(t, trackURL(c, 0, ch, track), ch, first+5, first+6, 20*time.Second)
+		}
+	}
 	kill(1)
 	kill(2)
+	slots := clock.SlotAt(time.Now()) - first + 4
 	sleepInto(slots)
 
 	for _, ch := range c.Config.Channels {
@@ -114,24 +120,36 @@ func TestThreeFFmpegsSurviveARestart(t *testing.T) {
 	}
 }
 
-// recording returns a track's init segment and its slots [from, to), none of which may be a gap.
-func recording(t *testing.T, c *rig.Cluster, region int, ch *config.Channel, track config.Track, from, to timeline.Slot) []byte {
-	base := fmt.Sprintf("%s/live/%s/%s/", c.Viewers(region), ch.Name, track.Name)
-	get := func(name string) (body []byte, err error) {
-		status, body, err := rig.Get(t, http.DefaultClient, base+name)
-		if err == nil && status != http.StatusOK {
-			err = fmt.Errorf("%s%s: status %d: %s", base, name, status, body)
-		}
-		return body, err
+func trackURL(c *rig.Cluster, region int, ch *config.Channel, track config.Track) string {
+	return fmt.Sprintf("%s/live/%s/%s/", c.Viewers(region), ch.Name, track.Name)
+}
+
+func getOK(t *testing.T, url string) ([]byte, error) {
+	status, body, err := rig.Get(t, http.DefaultClient, url)
+	if err == nil && status != http.StatusOK {
+		err = fmt.Errorf("%s: status %d: %s", url, status, body)
 	}
-	var playlist []byte
-	rig.Eventually(t, 20*time.Second, func() (err error) {
-		playlist, err = get("media.m3u8?start=" + ch.Start(from).UTC().Format(time.RFC3339) + "&end=" + ch.Start(to).UTC().Format(time.RFC3339))
+	return body, err
+}
+
+// awaitRecording returns the playlist of a track's slots [from, to), once they are all decided.
+func awaitRecording(t *testing.T, base string, ch *config.Channel, from, to timeline.Slot, within time.Duration) (playlist []byte) {
+	t.Helper()
+	rig.Eventually(t, within, func() (err error) {
+		playlist, err = getOK(t, base+"media.m3u8?start="+ch.Start(from).UTC().Format(time.RFC3339)+"&end="+ch.Start(to).UTC().Format(time.RFC3339))
 		if err == nil && !bytes.Contains(playlist, []byte("#EXT-X-ENDLIST")) {
 			err = fmt.Errorf("the recording is still growing:\n%s", playlist)
 		}
 		return err
 	})
+	return playlist
+}
+
+// recording returns a track's init segment and its slots [from, to), none of which may be a gap.
+func recording(t *testing.T, c *rig.Cluster, region int, ch *config.Channel, track config.Track, from, to timeline.Slot) []byte {
+	base := trackURL(c, region, ch, track)
+	get := func(name string) ([]byte, error) { return getOK(t, base+name) }
+	playlist := awaitRecording(t, base, ch, from, to, 20*time.Second)
 	if bytes.Contains(playlist, []byte("EXT-X-GAP")) || int64(bytes.Count(playlist, []byte("#EXTINF"))) != to-from {
 		t.Fatalf("%s has a gap, or not %d slots:\n%s", base, to-from, playlist)
 	}
