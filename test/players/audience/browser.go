@@ -22,7 +22,7 @@ import (
 type Player struct {
 	Name, Library, Manifest string
 	Advised                 bool   // it has the settings of web/advised.js
-	Mended                  bool   // it is Shaka without the races of web/mended.js
+	Mended                  bool   // it is Shaka without the races of web/mended.js, or hls.js without its stall after a switch
 	Licences                string // the URL of a Clear Key licence server; see web/clearkey.js
 	Setup                   string // JavaScript that changes the defaults; it sees player and video
 }

@@ -29,6 +29,17 @@ async function skipGap(video, url, seek) {
   if (next && next !== ahead[0]) seek(next.start + MARGIN_S);
 }
 
+/** After a change of rendition in mid-segment, hls.js takes the new one's earlier parts to be still due, and may load nothing more while they are listed.
+ * @param {any} player */
+export function loadOnAfterSwitches(player) {
+  player.on("hlsFragBuffered", (/** @type {string} */ _, /** @type {any} */ { frag, part }) => {
+    if (!part || frag.type !== "main") return;
+    for (const earlier of player.levels[frag.level].details?.partList ?? []) {
+      if (earlier.fragment.sn === frag.sn && earlier.index < part.index && !earlier.loaded) earlier.elementaryStreams = part.elementaryStreams;
+    }
+  });
+}
+
 /** @type {Record<string, (player: any, video: HTMLVideoElement, url: string) => void>} */
 export const advised = {
   hlsjs(player, video, url) {
@@ -49,13 +60,7 @@ export const advised = {
         for (const part of details.partList ?? []) part.gap ||= part.fragment.gap;
       });
     }
-    // After a change of rendition in mid-segment it takes the new one's earlier parts to be still due, and may load nothing more while they are listed.
-    player.on("hlsFragBuffered", (/** @type {string} */ _, /** @type {any} */ { frag, part }) => {
-      if (!part || frag.type !== "main") return;
-      for (const earlier of player.levels[frag.level].details?.partList ?? []) {
-        if (earlier.fragment.sn === frag.sn && earlier.index < part.index && !earlier.loaded) earlier.elementaryStreams = part.elementaryStreams;
-      }
-    });
+    loadOnAfterSwitches(player);
   },
   dashjs(player, video, url) {
     // While it waits for this API's answer about a new Period, it may switch to a set that it cannot play.

@@ -1,7 +1,10 @@
 // Starts each player as an application that embeds it would: with its defaults, unless setup changes them.
+import { loadOnAfterSwitches } from "./advised.js";
 import { mended } from "./mended.js";
 
 /** @typedef {(video: HTMLVideoElement, url: string, log: (line: string) => void, setup: (player: object) => void) => Promise<void>} Start */
+
+const isMended = new URLSearchParams(location.search).get("mended") === "true";
 
 /** @param {string} address of a script @returns {Promise<any>} the page's globals */
 function load(address) {
@@ -27,6 +30,7 @@ export const players = {
     const Hls = (await load("/node_modules/hls.js/dist/hls.min.js")).Hls;
     const hls = new Hls();
     hls.on(Hls.Events.ERROR, (_, e) => log(`${e.fatal ? "fatal " : ""}${e.details}: ${e.error.message} ${e.url ?? e.frag?.url ?? ""}`));
+    if (isMended) loadOnAfterSwitches(hls);
     setup(hls);
     hls.loadSource(url);
     hls.attachMedia(video);
@@ -45,7 +49,7 @@ export const players = {
 
   async shaka(video, url, log, setup) {
     const released = "/node_modules/shaka-player/dist/shaka-player.compiled.js";
-    const { shaka } = await load(new URLSearchParams(location.search).get("mended") === "true" ? await mended(released) : released);
+    const { shaka } = await load(isMended ? await mended(released) : released);
     const player = new shaka.Player();
     player.addEventListener("error", (/** @type {CustomEvent} */ e) => log(`error ${e.detail.code}`));
     setup(player);
