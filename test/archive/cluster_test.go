@@ -28,6 +28,9 @@ import (
 	"lockstep/internal/archive/reconcile"
 	"lockstep/internal/archive/spans"
 	"lockstep/internal/archive/spread"
+	"lockstep/internal/control/api"
+	control "lockstep/internal/control/client"
+	"lockstep/internal/control/state"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/outcome"
@@ -232,12 +235,19 @@ func (r *recording) awaitFreed(t *testing.T, ch *config.Channel, n timeline.Slot
 			if err = errors.Join(err, json.Unmarshal(body, &status)); err != nil {
 				return err
 			}
-			if !slices.ContainsFunc(status.Channels, func(c store.ChannelStatus) bool { return c.Name == ch.Name && c.LowWatermark > n }) {
+			i := slices.IndexFunc(status.Channels, func(c store.ChannelStatus) bool { return c.Name == ch.Name })
+			if isFreed := i >= 0 && status.Channels[i].LowWatermark > n || i < 0 && r.isArchived(t, ch); !isFreed {
 				return fmt.Errorf("%s still keeps slot %d: %+v", node.Name, n, status.Channels)
 			}
 			return nil
 		})
 	}
+}
+
+// isArchived reports whether a channel has reached that stage, at which the stores drop it whole.
+func (r *recording) isArchived(t *testing.T, ch *config.Channel) bool {
+	archived, _ := control.Of(r.Config, r.Credentials(pki.OperatorName)).Channels(t.Context(), string(state.Archived), "")
+	return slices.ContainsFunc(archived, func(listed api.Listed) bool { return listed.Name == ch.Name })
 }
 
 // objects returns all that a region holds.
