@@ -4,7 +4,7 @@
 
 **Cause.** The source's time runs on while a feed is silent, so the encoder released the input 3 s after the end. A feed that came back and stayed late would also have been put off to slots past the end.
 
-**Fix.** The input is held while a stall from before the end is open, for up to 25 s. From the last segment on, a late feed keeps its anchor.
+**Fix.** The input is held while a stall from before the end is open, for up to 25 s. A feed that gets late within that time of the end keeps its anchor, and live falls behind with it.
 
 **Cost.** A feed that stops just before its end without hanging up holds its input for that long. A following channel still takes the port.
 

@@ -318,3 +318,62 @@ func TestWhatAChannelThatIsAheadPutsPastItsEndStaysInFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeedThatGetsLateShortlyBeforeTheEndKeepsItsLastPictures(t *testing.T) {
+	t.Parallel()
+	const end = 20
+	for _, kind := range feedKinds {
+		r := newFeedOf(t, kind)
+		edited := *r.cfg
+		edited.End, r.cfg = first+end, &edited
+		r.change(func(*config.Feed) {})
+		r.send(12*perSlot + 10)
+		r.getLate(3*perSlot, 3*perSlot)
+		for !r.at[0].Finished() {
+			r.send(1)
+		}
+		if r.expect(1, 2, end); !r.at[0].aired()[end*perSlot-1] {
+			t.Errorf("the last picture of the %s feed is not aired", kind)
+		}
+	}
+}
+
+// Both come by one link. The backup must stay in step, or it would fill in with pictures that are seconds out of place.
+func TestTwoInputsThatCatchUpTogetherStayInStep(t *testing.T) {
+	t.Parallel()
+	const late = 125
+	for _, kind := range []string{"encoded", "plain"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			a, b := headEnds()
+			all := newSites(t, func(f *config.Feed) { withBackup(f); f.Conceal = kind != "plain" }, a, b)
+			all.run(4, 17)
+			all.senders = nil
+			all.run(0, all.frame+late)
+			all.senders, a.ahead, b.ahead = []*sender{a, b}, a.ahead-late, b.ahead-late
+			all.run(12, 0)
+			for range late {
+				for input, s := range all.senders {
+					packets := s.packets(input, all.frame+s.ahead)
+					for i, p := range all.at {
+						p.Transcoder.Receive(p.Addresses()[input], packets, all.now(i))
+					}
+					s.ahead++
+				}
+			}
+			all.run(16, 0)
+			a.stop(true)
+			all.run(26, 0)
+			aired := all.at[0].aired()
+			for picture := 2 * perSlot; picture < 15*perSlot; picture++ {
+				if !aired[picture] {
+					t.Fatalf("picture %d is not aired", picture)
+				}
+			}
+			all.expect(2, 20, 24)
+			if step := all.at[0].shown(t, 20).shift - b.ahead - all.at[0].shown(t, 16).shift; max(step, -step) > 12 {
+				t.Errorf("the switch skips %d pictures", step)
+			}
+		})
+	}
+}

@@ -41,7 +41,7 @@ func (p *piece) isPutOffPastEnd(cfg *config.Channel) bool {
 	return isAhead && last >= cfg.Segment.Times(cfg.End) && p.label.Began.Before(cfg.Start(cfg.End))
 }
 
-// isInLastSegment reports whether the channel's time has reached that, or is past it.
-func (t *Transcoder) isInLastSegment() bool {
-	return t.cfg.End != config.Forever && t.cfg.Segment.Into(t.channelNow()) >= t.cfg.End-t.cfg.Slots(1)
+// isNearItsEnd reports whether the channel is. A late feed is then not put off, which would take its last pictures past the end.
+func (t *Transcoder) isNearItsEnd() bool {
+	return t.cfg.End != config.Forever && t.channelNow()+longestStall >= t.cfg.Segment.Times(t.cfg.End)
 }

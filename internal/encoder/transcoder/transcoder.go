@@ -203,7 +203,7 @@ func (t *Transcoder) takeSwitches() (changed bool) {
 func (t *Transcoder) Tick(now timeline.Instant) {
 	t.now = now
 	t.followVoters()
-	t.follower.KeepsDelay = t.isInLastSegment()
+	t.follower.KeepsDelay = t.isNearItsEnd()
 	teller := t.timeTeller()
 	t.out.SetTime(teller.sourceNow(), teller.clock.timed)
 	for _, f := range t.all() {

@@ -15,7 +15,7 @@ type Follower struct {
 	Conceals bool
 	// MostAhead is how much an input may gain by catching up, and keep its anchor.
 	MostAhead time.Duration
-	// KeepsDelay has an input keep its anchor however late it gets, since the channel has no slots left to put it off to.
+	// KeepsDelay has an input keep its anchor however late it gets, since the channel is about to end.
 	KeepsDelay bool
 
 	lastID     uint64
