@@ -70,6 +70,7 @@ Deleted are the holes in anchors, the distance in new labels, the waiting of cor
 Until the version gate opens no move is recorded, so a moved push can leak as it did in 9b6c3242.
 
 **What it does not cover.** A lead of under 0.25 s counts as none. A picture that was sent before a blackout and held up may air before it.
+After a feed has been under 2 s late, the channel's own time trails it for a while. An end "at once" is then early by as much, which was up to 0.5 s in 600 seeded histories.
 A feed that catches up with no room recorded, because it began late or was late for over ten minutes, is covered only from the next decision on. That takes some tenths of a second, or until two sites are back.
 
 **Tests.** Those of `transcoder/blackouts_test.go` now go by the clock too, and allow no lost picture but for a hole. `TestABlackoutAlsoHidesTheSlotsToWhichItsPicturesAreMoved` is the store's.

@@ -20,11 +20,13 @@ type watched struct {
 	*reconnects
 	cameIn map[int][]timeline.Slot
 	isHeld map[int]bool // on its way, so that it belongs before a blackout in which it only arrives
+
+	goesByClock bool // alone, as a planned blackout does
 }
 
 func watch(r *reconnects) *watched {
 	r.decideByCopies()
-	w := &watched{r, map[int][]timeline.Slot{}, map[int]bool{}}
+	w := &watched{reconnects: r, cameIn: map[int][]timeline.Slot{}, isHeld: map[int]bool{}}
 	r.noteSent = w.noteSent
 	return w
 }
@@ -39,7 +41,7 @@ func (w *watched) blackOut(from, to timeline.Slot) {
 // noteSent also counts when a picture that was held up was sent.
 func (w *watched) noteSent(picture int, isHeld bool) {
 	now := w.scene(0).Host
-	if answer := w.at[0].voter.Answer(w.scene(0)); answer != nil && !isHeld {
+	if answer := w.at[0].voter.Answer(w.scene(0)); answer != nil && !w.goesByClock {
 		w.cameIn[picture] = append(w.cameIn[picture], w.cfg.Segment.Into(answer.Now+frameTime/2))
 	}
 	w.noteTime(picture, now)

@@ -228,6 +228,7 @@ func TestEveryPictureOfAPoorUplinkAirsAndNoneOutsideItsBlackout(t *testing.T) {
 			t.Parallel()
 			random, kind := rand.New(rand.NewPCG(seed, 3)), feedKinds[seed%3]
 			w := watch(newFeedOf(t, kind))
+			w.goesByClock = true
 			from := int64(4 + random.IntN(16))
 			w.blackOut(from, from+int64(1+random.IntN(8)))
 			w.send(4*perSlot + random.IntN(perSlot))
