@@ -100,7 +100,9 @@ func (a *Archive) acquire(ctx context.Context, lost *session) (*session, error) 
 	a.noteMounts(region.Archive)
 	t := a.newSession(region, store, c)
 	t.formerPlaces = a.notePlace(region.Archive)
-	t.lookAtFormer(ctx)
+	if err := t.lookAtFormer(ctx); err != nil {
+		return nil, err
+	}
 	return t, nil
 }
 

@@ -214,6 +214,7 @@ func (c claimed) List(ctx context.Context, dir, after string, limit int) ([]stri
 func (a *Archive) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", blob.Handler(claimed{a}))
+	mux.Handle(ownership.FormerPath+"/", http.StripPrefix(ownership.FormerPath, blob.Handler(leftBehind{a})))
 	mux.HandleFunc("GET "+stuckPath, a.answerStuck)
 	mux.HandleFunc("GET "+ownership.ReachPath, a.answerReach)
 	mux.HandleFunc("GET "+ownership.CatalogPath+"{channel}", a.answerCatalog)

@@ -2,13 +2,18 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"reflect"
 	"slices"
 	"time"
 
+	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
+	"lockstep/internal/archive/record"
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
 
@@ -41,7 +46,8 @@ func samePlace(a, b config.Archive) bool {
 
 // lookAtFormer finds which of the earlier places still have an archive of this region. One that does not answer is left
 // out until it does, since it may have been done away with, and would keep every loss from being reported as one.
-func (t *session) lookAtFormer(ctx context.Context) {
+// It marks in the archive that it finds any before it uses them, so that `verify` asks about those.
+func (t *session) lookAtFormer(ctx context.Context) error {
 	var readers []*reader.Reader
 	for i, place := range t.formerPlaces {
 		store, err := t.open(place)
@@ -55,5 +61,52 @@ func (t *session) lookAtFormer(ctx context.Context) {
 			readers = append(readers, &reader.Reader{Reader: store, Region: fmt.Sprintf("%s's former archive %d", t.region.Name, i+1)})
 		}
 	}
-	t.former.Store(&readers)
+	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	err := ownership.MarkFormer(ctx, t.writer.Store, t.packager, len(readers) > 0)
+	if err != nil && len(readers) > 0 {
+		return fmt.Errorf("noting that it has moved: %w", err)
+	}
+	t.former.Store(&readers) // a mark that is left only makes `verify` ask
+	return nil
+}
+
+// watchFormer looks again from time to time.
+func (t *session) watchFormer(ctx context.Context) {
+	for len(t.formerPlaces) > 0 && timeline.Sleep(ctx, lookAtFormerEvery) {
+		if err := t.lookAtFormer(ctx); err != nil && ctx.Err() == nil {
+			t.complain("nothing is copied from its old place", err)
+		}
+	}
+}
+
+// leftBehind reads the former places as one.
+type leftBehind struct{ *Archive }
+
+func (l leftBehind) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if l.session.Load() == nil {
+		return nil, errUnclaimed
+	}
+	for _, place := range *l.former.Load() {
+		if body, err := place.Get(ctx, key, offset, length); !errors.Is(err, blob.ErrNotFound) {
+			return body, err
+		}
+	}
+	return nil, blob.ErrNotFound
+}
+
+func (l leftBehind) List(ctx context.Context, dir, after string, limit int) (all []string, err error) {
+	if l.session.Load() == nil { // it may have yet to look
+		return nil, errUnclaimed
+	}
+	for _, place := range *l.former.Load() {
+		keys, err := place.List(ctx, dir, after, limit)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, keys...)
+	}
+	slices.Sort(all)
+	all = slices.Compact(all)
+	return all[:min(len(all), limit)], nil
 }

@@ -27,7 +27,7 @@ const (
 	// lateChannelsAtOnce is how many channels take late copies from the stores at a time.
 	lateChannelsAtOnce = 8
 	// A channel's late copies are compared with the other regions' when this packager takes it on, whenever the region comes
-	// to want more of it, and otherwise after so many spans.
+	// to want more of it or a former place is found, and otherwise after so many spans.
 	spansPerLateComparison = 30
 	// askersPerStore is how many of a region's packagers ask a store for the late copies that no owner asks it for.
 	askersPerStore = 2
@@ -158,6 +158,7 @@ func (d *channelWorker) noteLate(err error) {
 func (t *session) compareLate(ctx context.Context) {
 	type comparison struct {
 		serial uint64        // of its terms
+		places int           // how many former ones it went over
 		until  time.Duration // when the next is due
 	}
 	last := map[*channelWorker]comparison{}
@@ -168,16 +169,18 @@ func (t *session) compareLate(ctx context.Context) {
 			d := workers[name]
 			terms := d.Terms(name)
 			duty, known := terms.Of(t.region.Name)
-			if !known || timeline.Mono() < last[d].until && duty.Widened <= last[d].serial {
+			places := len(*t.former.Load())
+			isDue := timeline.Mono() >= last[d].until || duty.Widened > last[d].serial || places > last[d].places
+			if !known || !isDue {
 				continue
 			}
 			lost, silent, err := t.reconcileLate(ctx, d.asDecided(d.channel.Load()), d)
 			d.mu.Lock()
 			d.lostLate = lost
 			d.mu.Unlock()
-			last[d] = comparison{terms.Serial, timeline.Mono() + d.spanTime()}
+			last[d] = comparison{terms.Serial, places, timeline.Mono() + d.spanTime()}
 			if err == nil && silent == nil {
-				last[d] = comparison{terms.Serial, timeline.Mono() + spansPerLateComparison*d.spanTime()}
+				last[d] = comparison{terms.Serial, places, timeline.Mono() + spansPerLateComparison*d.spanTime()}
 				d.lateCaughtUp.Store(terms.Serial)
 			} else if err != nil && ctx.Err() == nil {
 				t.complain("a late copy was not copied from another region, and is retried", err)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"lockstep/internal/archive/audit"
 	"lockstep/internal/plan/config"
 )
 
@@ -115,4 +117,46 @@ func TestAMovedArchiveGetsWhatOnlyItsOldPlaceHas(t *testing.T) {
 			w.expectLate("a", n)
 		})
 	}
+}
+
+func TestVerifyFailsWhileALateCopyIsOnlyInTheOldPlace(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.onlyRegions(1)
+		w.region("a").Packagers[0].Data = w.t.TempDir()
+		n := w.withLateCopies("a1")[0]
+		w.offerLate(n)
+		w.run(spanTime)
+		w.locked(func() { w.lost, w.late.copies = w.ch.End, nil })
+		w.inject(func(_, op, key string) error {
+			if op == "put" && key == w.lateKey(n) {
+				return errors.New("it is slow")
+			}
+			return nil
+		})
+		old := w.region("a").Archive.Dir
+		w.change(func() { w.region("a").Archive.Dir += "-new" })
+		w.run(10 * spanTime)
+		if found := w.verify("a", false).Findings; len(found) != 1 || found[0].Key != w.lateKey(n) {
+			w.t.Fatalf("with every span copied, and no late copy, it finds %+v", found)
+		}
+
+		w.stop("a1")
+		verifier, err := audit.NewVerifier(w.t.Context(), w.cluster, *w.region("a"), w, false)
+		w.must(err)
+		if _, err := verifier.Verify(w.t.Context(), w.ch); err == nil {
+			w.t.Fatal("it passes while the only packager that knows the old place is down")
+		}
+
+		w.start("a1")
+		w.run(spanTime)
+		if report := w.verify("a", true); len(report.Findings) != 1 || report.Broken() != 0 {
+			w.t.Fatalf("repairing gives %+v", report.Findings)
+		}
+		w.must(os.RemoveAll(old))
+		w.expectWhole("a")
+		w.expectLate("a", n)
+		w.run(lookAtFormerEvery)
+		w.stop("a1")
+		w.expectWhole("a") // no packager is needed any more
+	})
 }

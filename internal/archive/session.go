@@ -107,11 +107,7 @@ func (t *session) run(ctx context.Context) error {
 	var running sync.WaitGroup
 	running.Go(func() { end(t.vouch(ctx)) })
 	running.Go(func() { t.watchNeighbours(ctx) })
-	running.Go(func() {
-		for timeline.Sleep(ctx, lookAtFormerEvery) {
-			t.lookAtFormer(ctx)
-		}
-	})
+	running.Go(func() { t.watchFormer(ctx) })
 	running.Go(func() { t.heal(ctx) })
 	running.Go(func() { t.sweep(ctx) })
 	running.Go(func() { t.erase(ctx) })

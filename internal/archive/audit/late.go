@@ -16,33 +16,38 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// verifyLate reads every late copy, and compares them with the other regions'. One is missing if any region has or indexes it.
+// verifyLate reads every late copy, and compares them with the other regions'. One is missing if any region or former place has or indexes it.
 func (a *audit) verifyLate(ctx context.Context) error {
 	err := late.Each(ctx, a.store, a.ch, 0, config.Forever, func(name late.Name) error { return a.lateCopy(ctx, name) })
 	if err != nil {
 		return err
 	}
-	waited := false
-	_, err = late.Survey(ctx, a.store, a.peers, a.ch, func(e late.Entry) error {
-		name := e.Name
-		if e.Present || !a.owesLate(ctx, name) {
-			return nil
-		}
-		if !waited { // it may be on its way
-			waited = true
-			select {
-			case <-time.After(2 * late.AskEvery):
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		_, problem := late.Read(ctx, a.store, a.ch, name)
-		if !a.owesLate(ctx, name) {
-			return nil
-		}
-		return a.judge(name.Key(a.ch), problem, func() error { return a.repairLate(ctx, name) })
-	})
+	if err := a.verifyMoved(ctx); err != nil {
+		return err
+	}
+	_, err = late.Survey(ctx, a.store, a.peers, a.ch, func(e late.Entry) error { return a.lackedLate(ctx, e, a.others) })
 	return err
+}
+
+// lackedLate judges a late copy that the archive should have and has not listed, unless that has been done.
+func (a *audit) lackedLate(ctx context.Context, e late.Entry, sources reader.Set) error {
+	name := e.Name
+	if e.Present || a.lacked[name] || !a.owesLate(ctx, name) {
+		return nil
+	}
+	if len(a.lacked) == 0 { // it may be on its way
+		select {
+		case <-time.After(2 * late.AskEvery):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	a.lacked[name] = true
+	_, problem := late.Read(ctx, a.store, a.ch, name)
+	if !a.owesLate(ctx, name) {
+		return nil
+	}
+	return a.judge(name.Key(a.ch), problem, func() error { return a.repairLate(ctx, name, sources) })
 }
 
 func (a *audit) owesLate(ctx context.Context, name late.Name) bool {
@@ -62,7 +67,7 @@ func (a *audit) lateCopy(ctx context.Context, name late.Name) error {
 		a.compareLate(ctx, c)
 	}
 	a.Late, a.Bytes = a.Late+1, a.Bytes+int64(len(c.Init)+len(c.Segment))
-	return a.judge(key, problem, func() error { return a.repairLate(ctx, name) })
+	return a.judge(key, problem, func() error { return a.repairLate(ctx, name, a.others) })
 }
 
 func (a *audit) compareLate(ctx context.Context, c late.Copy) {
@@ -79,8 +84,8 @@ func (a *audit) compareLate(ctx context.Context, c late.Copy) {
 	}
 }
 
-func (a *audit) repairLate(ctx context.Context, name late.Name) error {
-	c, err := late.ReadAny(ctx, a.others, a.ch, name)
+func (a *audit) repairLate(ctx context.Context, name late.Name, sources reader.Set) error {
+	c, err := late.ReadAny(ctx, sources, a.ch, name)
 	if err != nil {
 		return err
 	}

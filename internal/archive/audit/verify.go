@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"lockstep/internal/archive/blob"
+	"lockstep/internal/archive/late"
 	"lockstep/internal/archive/object"
 	"lockstep/internal/archive/ownership"
 	"lockstep/internal/archive/reader"
@@ -146,6 +147,7 @@ type audit struct {
 	peers      reader.Set // the other regions that answer
 	checked    map[outcome.InitName]bool
 	oldestInit map[int]outcome.Digest // by track
+	lacked     map[late.Name]bool     // the late copies that were not listed here
 	rules      rules
 }
 
@@ -157,7 +159,7 @@ func (v *Verifier) Verify(ctx context.Context, ch *config.Channel) (Report, erro
 		return Report{}, err
 	}
 	a := &audit{
-		Verifier: v, ch: ch, rules: rules, checked: map[outcome.InitName]bool{}, oldestInit: map[int]outcome.Digest{},
+		Verifier: v, ch: ch, rules: rules, checked: map[outcome.InitName]bool{}, oldestInit: map[int]outcome.Digest{}, lacked: map[late.Name]bool{},
 		Report: Report{Region: v.own.Region, Channel: ch.Name},
 	}
 	a.Departed = rules.departed(reconcile.Grid{Channel: ch, Span: v.cluster.ArchiveSpan}, ch.First, ch.End)
