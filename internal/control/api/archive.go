@@ -80,7 +80,7 @@ func (s *Server) commitEnds(ctx context.Context, d *draft.Draft) error {
 	return err
 }
 
-// withoutUnarchived leaves out the channels of which a store has, or may have, segments that the archives lack.
+// withoutUnarchived leaves out the channels of which a store has, may have or has lost segments that the archives lack.
 // Late copies hold none back, since packagers collect those of archived channels too, once the version gate is open.
 func (s *Server) withoutUnarchived(ctx context.Context, names []string) []string {
 	if s.AskStore == nil || len(names) == 0 {
@@ -110,7 +110,7 @@ func (s *Server) withoutUnarchived(ctx context.Context, names []string) []string
 			return true
 		}
 		held := plan.Holdings(answers, name, storesOf[name])
-		if !held.Recorded() && !slices.Contains(reached, name) {
+		if held.OwesAny() || !held.Recorded() && !slices.Contains(reached, name) {
 			return true
 		}
 		return slices.ContainsFunc(storesOf[name], func(store string) bool {

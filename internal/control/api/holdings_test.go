@@ -291,3 +291,21 @@ func TestAssignmentsAreTidiedThoughAnotherChannelHoldsTheCatalogBack(t *testing.
 		}
 	}
 }
+
+// Every store has lost its disk, and the archives have passed over the hole. A packager may still have the segment.
+func TestAChannelWithALostSegmentIsNotArchivedUntilThatIsSalvaged(t *testing.T) {
+	c := newCluster(t, planText(2, ""))
+	slot := c.nextSlot(20 * time.Second)
+	c.admin().expect(200, "PATCH /v1/channels/news", `{"end": `+c.in(time.Minute)+`}`)
+	c.wait(2 * silentStoreWait)
+	c.recordedToNow()
+	for _, owed := range []holdings.Slots{slot, nil} {
+		c.members[0].AskStore = func(context.Context, string) map[string]draft.StoreSays {
+			return map[string]draft.StoreSays{"news": {Holdings: &holdings.Statement{Owed: owed, Recorded: true}}}
+		}
+		c.must(c.members[0].ArchiveEnded(c.Context()))
+		if stage := c.plan().Channel("news").Stage; (stage == state.Archived) != (owed == nil) {
+			t.Fatalf("while the archives await %v, it is %s", owed, stage)
+		}
+	}
+}

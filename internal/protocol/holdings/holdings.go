@@ -81,6 +81,12 @@ func (c Channel) Archived(slots Slots) bool {
 	return slices.ContainsFunc(c, hasSeen) && !slices.ContainsFunc(c, owes)
 }
 
+// OwesAny reports whether any store that answers has seen a slot decided which the archives still await. No store need have its
+// segments: a packager may, and salvaging them takes the stores' outcomes.
+func (c Channel) OwesAny() bool {
+	return slices.ContainsFunc(c, func(s Store) bool { return s.Statement != nil && len(s.Owed) > 0 })
+}
+
 // KeepsAny reports whether any store that answers has a copy which it may not free.
 func (c Channel) KeepsAny() bool {
 	return slices.ContainsFunc(c, func(s Store) bool { return s.Statement != nil && len(s.Kept) > 0 })
