@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -60,7 +62,7 @@ func (c *placeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Wrote %s. ", c.File)
-	return printProposal(proposal)
+	return cmp.Or(printProposal(proposal), checkVacated(proposal))
 }
 
 // move makes the moves through the API.
@@ -105,12 +107,22 @@ func (c *placeCmd) move(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.print(patches, func() error {
+	err = c.print(patches, func() error {
 		if !c.Yes {
 			fmt.Print("Nothing was changed; run this again with --yes. ")
 		}
 		return printProposal(proposal)
 	})
+	return cmp.Or(err, checkVacated(proposal))
+}
+
+// checkVacated fails if a group that is to be emptied keeps a channel.
+func checkVacated(proposal *balance.Proposal) error {
+	if len(proposal.Left) == 0 {
+		return nil
+	}
+	return client.Mistake(fmt.Errorf("these channels stay, since they have yet to start or are still moving at --from: %.1000s; run this again when that is over, or delete them",
+		strings.Join(proposal.Left, ", ")))
 }
 
 // keepOnly takes the other channels out of a file. An export has some archived ones, which no node runs, and which cannot be moved.

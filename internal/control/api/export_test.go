@@ -1,10 +1,13 @@
 package api
 
 import (
+	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
 	"lockstep/internal/control/draft"
+	"lockstep/internal/control/state"
 )
 
 func TestAnExportAppliesWithNoBaseThoughAnArchivedChannelsLadderHasChangedOrGone(t *testing.T) {
@@ -26,5 +29,26 @@ func TestAnExportAppliesWithNoBaseThoughAnArchivedChannelsLadderHasChangedOrGone
 				c.expectKeys("talk", `{"ladder": "radio"}`)
 			}
 		})
+	}
+}
+
+func TestAGroupLeavesTheFileThoughAnArchivedChannelWasMadeThere(t *testing.T) {
+	const match = "  - {name: match, ladder: hd, start: 2030-01-01T00:00:00Z, end: 2030-01-02T00:00:00Z, group: %s}\n"
+	c := newCluster(t, planText(2, fmt.Sprintf(match, "g1")))
+	c.wait(72 * time.Hour)
+	c.recordedToNow()
+	c.must(c.members[0].ArchiveEnded(t.Context()))
+	if stage := c.plan().Channel("match").Stage; stage != state.Archived {
+		t.Fatalf("it is %s", stage)
+	}
+	text := planText(2, fmt.Sprintf(match, "g1"))
+	for _, site := range []string{"a", "b", "c"} {
+		text = regexp.MustCompile(`, \{name: `+site+`-encoder-1,.*?\}`).ReplaceAllString(text, "")
+		c.admin().expect(200, "POST /v1/apply", c.application(text, ""))
+		c.wait(time.Hour)
+	}
+	c.admin().expect(200, "POST /v1/apply", c.application(planText(1, fmt.Sprintf(match, "default")), ""))
+	if record := c.plan().Channel("match"); record.Stage != state.Archived {
+		t.Errorf("it is %s", record.Stage)
 	}
 }

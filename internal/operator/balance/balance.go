@@ -26,6 +26,8 @@ type Proposal struct {
 	From  time.Time
 	To    map[*config.Channel]string
 	Loads []*Load
+	// Left names the channels that cannot yet leave a group which is to be emptied.
+	Left []string
 }
 
 // Propose evens out the bitrate for each store, moving few channels and each only once. It empties the
@@ -90,6 +92,8 @@ func (p *Proposal) loadOf(g *config.Group, vacate bool) *Load {
 		moving := len(ch.Moves) > 0 && p.From.Sub(ch.Moves[len(ch.Moves)-1].From) < config.MoveTakes+config.StoreChangeSpacing
 		if !moving && p.From.After(ch.Start(ch.First)) {
 			l.movable = append(l.movable, ch)
+		} else if vacate {
+			p.Left = append(p.Left, ch.Name)
 		}
 	}
 	slices.SortStableFunc(l.movable, func(a, b *config.Channel) int { return cmp.Compare(p.bitrate(b), p.bitrate(a)) })

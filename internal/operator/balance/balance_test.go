@@ -105,3 +105,17 @@ channels:
 		t.Fatalf("the file is %s (%v)", text, err)
 	}
 }
+
+func TestVacatingAGroupNamesTheBookingsThatStay(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	c, err := local.Generate(local.Plan{Layout: local.Loopback(local.Size{Groups: 2}.For(1)), Port: 7000, Channels: 1, BitrateScale: 0.1, Start: now.Add(time.Hour)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Channels[0].Group = "g1"
+	for vacate, want := range map[string][]string{"g1": {c.Channels[0].Name}, "g2": nil} {
+		if p, err := Propose(c, now, []string{vacate}); err != nil || !slices.Equal(p.Left, want) {
+			t.Errorf("with %s vacated it leaves %q: %v", vacate, p.Left, err)
+		}
+	}
+}

@@ -181,6 +181,9 @@ func (c change) checkChannel(was, is *Channel) error {
 			}
 		}
 	}
+	if was.Archived && is.Archived { // no node runs it, so it may name any group
+		return cmp.Or(c.checkBlackouts(was, is), checkBlackoutsOverlap(was, is))
+	}
 	return cmp.Or(c.checkVoters(was, is, max(kept, was.First), min(horizon, was.End)), c.checkHeirs(was, is, horizon), c.checkEncoders(was, is), c.checkBlackouts(was, is), checkBlackoutsOverlap(was, is))
 }
 
