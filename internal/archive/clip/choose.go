@@ -28,7 +28,7 @@ type ladder struct {
 
 func readLadder(text []byte) (l ladder, err error) {
 	var master playlist.Multivariant
-	err = master.Unmarshal(text)
+	err = master.Unmarshal([]byte(withoutCarried(string(text))))
 	if err != nil {
 		return ladder{}, fmt.Errorf("the master playlist: %w", err)
 	}
@@ -123,7 +123,7 @@ func (l *ladder) preferLongest(ctx context.Context, from Source, folder *url.URL
 		if err != nil {
 			return err
 		}
-		entries, err := readPlaylist(string(text))
+		entries, err := readPlaylist(string(text), r.name)
 		if err != nil {
 			return err
 		}

@@ -118,7 +118,7 @@ func TestAClosedOutputIsReadWithItsSecret(t *testing.T) {
 }
 
 func TestEncryptedMediaIsRefused(t *testing.T) {
-	_, err := readPlaylist("#EXT-X-KEY:METHOD=SAMPLE-AES\n#EXTINF:2,\n0.m4s\n#EXT-X-ENDLIST\n")
+	_, err := readPlaylist("#EXT-X-KEY:METHOD=SAMPLE-AES\n#EXTINF:2,\n0.m4s\n#EXT-X-ENDLIST\n", "1080p")
 	if !errors.Is(err, ErrEncrypted) {
 		t.Errorf("got %v", err)
 	}
@@ -305,7 +305,7 @@ func FuzzMovie(f *testing.F) {
 func FuzzPlaylist(f *testing.F) {
 	f.Add(string(manifest.Media(newRecording("x-x").Listing, 0, false)))
 	f.Fuzz(func(t *testing.T, text string) {
-		if entries, err := readPlaylist(text); err == nil && len(entries) == 0 {
+		if entries, err := readPlaylist(text, "1080p"); err == nil && len(entries) == 0 {
 			t.Error("a recording has no slot")
 		}
 	})

@@ -74,8 +74,7 @@ func (t *track) fillGaps(ctx context.Context, open func() (Archives, error), cop
 
 // findLost names the first late copy that was archived and that no region has, so that its loss does not pass for a plain gap.
 func (l *lateTrack) findLost(ctx context.Context, entries []entry) error {
-	from, _ := l.slots(entries[0])
-	_, to := l.slots(entries[len(entries)-1])
+	from, to := l.extent(entries)
 	for from < to {
 		page, err := late.ListIndexed(ctx, l.Regions, l.Channel, from, to)
 		if err != nil {
@@ -91,18 +90,29 @@ func (l *lateTrack) findLost(ctx context.Context, entries []entry) error {
 	return nil
 }
 
-// slots returns an entry's: one, or on a channel with parts, one for each.
+// slots returns an entry's: one, or on a channel with parts, one for each. One that is cut has none, since no late copy fits it.
 func (l *lateTrack) slots(e entry) (from, to timeline.Slot) {
 	from, named := l.Channel.Tracks[l.index].Grid.SlotNamed(e.decodeTime)
-	if !named {
+	if !named || e.cut {
 		return 0, 0
 	}
 	return from, from + l.Channel.Slots(1)
 }
 
+// extent returns the slots from the first to the last that an entry has whole.
+func (l *lateTrack) extent(entries []entry) (from, to timeline.Slot) {
+	for _, e := range entries {
+		if first, end := l.slots(e); from == to {
+			from, to = first, end
+		} else {
+			to = max(to, end)
+		}
+	}
+	return from, to
+}
+
 func (l *lateTrack) list(ctx context.Context, entries []entry) (silent error) {
-	from, _ := l.slots(entries[0])
-	_, to := l.slots(entries[len(entries)-1])
+	from, to := l.extent(entries)
 	for from < to {
 		page, err := late.ListAny(ctx, l.Regions, l.Channel, from, to)
 		l.listed.Names, from, silent = append(l.listed.Names, page.Names...), page.To, cmp.Or(silent, err)

@@ -3,12 +3,16 @@ package clip
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/Eyevinn/mp4ff/mp4"
 
 	"lockstep/internal/archive/clip/cliptest"
+	"lockstep/internal/media/slate"
+	"lockstep/internal/outcome"
+	"lockstep/internal/packager/manifest"
 	"lockstep/internal/plan/config"
 )
 
@@ -49,4 +53,39 @@ func TestAClipHasEverySoundTrackWithItsLanguage(t *testing.T) {
 			t.Errorf("for %q: %s", asked, got)
 		}
 	}
+}
+
+func TestAClipHasASoundTrackOfAnotherLayoutThatStartsOrEndsWithinIt(t *testing.T) {
+	for _, pictures := range []int{0, 1} {
+		for _, absent := range []int{0, 2} {
+			ch := newRecording("").Channel
+			sound := ch.Tracks[len(ch.Tracks)-1]
+			spanish := sound
+			spanish.Name, spanish.Language = "spanish", "es"
+			ch.Tracks = append(ch.Tracks[:pictures], spanish, sound)
+			r := recording{cliptest.NewRecording(ch, "xxx")}
+			for slot := range r.Rows {
+				r.describeAs(slot, pictures, slate.Track{Grid: sound.Grid}.Coded("aac", 6).Init())
+			}
+			r.Rows[absent].Tracks[pictures] = outcome.Choice{Marks: outcome.Absent}
+			for _, recordings := range []Source{nil, r.Get} {
+				req := r.request(t)
+				req.Recordings = recordings
+				result, err := Export(t.Context(), req, new(memoryFile))
+				if err != nil || !slices.Equal(result.Tracks[pictures:], []string{sound.Name, "spanish"}) || len(result.Gaps) != 1 {
+					t.Errorf("with no Spanish in slot %d, as recorded %v, the clip has %q and the gaps %v: %v", absent, recordings != nil, result.Tracks, result.Gaps, err)
+				}
+			}
+		}
+	}
+}
+
+func FuzzOtherSounds(f *testing.F) {
+	f.Add(manifest.MPD(newRecording("x-x").Listing))
+	f.Fuzz(func(t *testing.T, mpd []byte) {
+		l := ladder{audio: []rendition{{name: "audio"}}, oneSound: true}
+		if l.readOtherSounds(mpd) == nil && l.audio[0].name != "audio" {
+			t.Errorf("the default sound has become %q", l.audio[0].name)
+		}
+	})
 }

@@ -59,6 +59,12 @@ func openTracks(ctx context.Context, req Request) (tracks []*track, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if req.Recordings == nil && len(req.Audio) == 0 {
+		err = ladder.addOtherSounds(ctx, from, folder)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if req.Video == "" {
 		err = ladder.preferLongest(ctx, from, folder)
 		if err != nil && !isUnpublished(err) { // that shows again below
@@ -89,6 +95,9 @@ func openTracks(ctx context.Context, req Request) (tracks []*track, err error) {
 			return nil, err
 		}
 		tracks = append(tracks, t)
+	}
+	evenOut(tracks)
+	for _, t := range tracks {
 		if len(t.entries) != len(tracks[0].entries) {
 			return nil, fmt.Errorf("%s and %s list different slots", t.name, tracks[0].name)
 		}
@@ -103,7 +112,7 @@ func openTrack(ctx context.Context, from Source, folder *url.URL, r rendition, a
 	}
 	t := &track{Source: from, rendition: r, folder: folder}
 	folder.RawQuery = ""
-	if t.entries, err = readPlaylist(string(text)); err != nil {
+	if t.entries, err = readPlaylist(string(text), r.name); err != nil {
 		return nil, err
 	}
 	t.lateUnknown = t.fillGaps(ctx, archives, copies)

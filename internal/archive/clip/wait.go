@@ -90,7 +90,7 @@ func newestSegment(ctx context.Context, req Request) (name string) {
 		return ""
 	}
 	text, _ = from.getOnce(ctx, folder.JoinPath(url.PathEscape(tracks[0].name), "media.m3u8"))
-	for line := range strings.Lines(string(text)) {
+	for line := range strings.Lines(withoutCarried(string(text))) {
 		if strings.HasSuffix(line, ".m4s\n") {
 			name = line
 		}

@@ -67,6 +67,9 @@ func (m *master) chooseTracks() {
 	}
 	m.groups = groupBy(audio, func(track int) coding { return codingOf(m.usual(track)) })
 	if whole := slices.DeleteFunc(slices.Clone(m.groups), func(group []int) bool { return partial(group[0]) }); len(whole) > 0 {
+		if m.Output == AsRecorded { // only clips read that, and they fill the gaps with silence
+			whole = append(whole, slices.DeleteFunc(m.groups, func(group []int) bool { return !partial(group[0]) })...)
+		}
 		m.groups = whole
 	}
 }

@@ -3,6 +3,7 @@ package manifest
 import (
 	"bytes"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/test/openbug"
 )
 
 // subtitled lists six slots of pictures and two text tracks, of which every other slot may have no subtitles.
@@ -84,5 +86,17 @@ func TestSubtitlesAndCaptionsAreDeclared(t *testing.T) {
 		if !strings.Contains(all, want) {
 			t.Errorf("no %s in\n%s", want, all)
 		}
+	}
+}
+
+func TestARangeOffersSubtitlesThatStartWithinIt(t *testing.T) {
+	lacking := openbug.Expect(t, "range-lacks-partial-subtitles", "has no subtitles")
+	l := subtitled(Recording, false)
+	l.Rows[0].Tracks = slices.Clone(l.Rows[0].Tracks)
+	for _, track := range l.tracksOf(config.Text) {
+		l.Rows[0].Tracks[track] = outcome.Choice{Marks: outcome.Absent}
+	}
+	if !bytes.Contains(Master(inVersion(l, outcome.Newest, 100)), []byte("TYPE=SUBTITLES")) {
+		lacking.Errorf("the master playlist has no subtitles")
 	}
 }

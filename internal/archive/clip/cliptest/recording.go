@@ -47,7 +47,13 @@ func (r *Recording) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	track := ch.Track(name)
 	switch {
 	case name == "master.m3u8":
-		_, _ = w.Write(manifest.Master(r.Listing))
+		l := r.Listing
+		if strings.Contains("/"+req.URL.Path, manifest.RecordingsPath) {
+			l.Output = manifest.AsRecorded
+		}
+		_, _ = w.Write(manifest.Master(l))
+	case name == "manifest.mpd":
+		_, _ = w.Write(manifest.MPD(r.Listing))
 	case track < 0:
 		http.Error(w, "no such channel", http.StatusNotFound)
 	case file == "media.m3u8":

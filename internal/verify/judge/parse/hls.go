@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"time"
 	"unique"
@@ -15,9 +16,19 @@ import (
 // CutFolder is where, inside a track's folder, an output that splits has its own segments.
 const CutFolder = "cut/"
 
+var carried = regexp.MustCompile(`[?&][^?&=\n]+=\{\$[^}\n]+\}`)
+
+// withoutCarried takes out of a playlist's URLs the parameters that players fill in from their own. No packager reads them.
+func withoutCarried(text []byte) []byte {
+	if !bytes.Contains(text, []byte("\n#EXT-X-DEFINE:QUERYPARAM=")) {
+		return text
+	}
+	return carried.ReplaceAll(text, nil)
+}
+
 // HLS returns the entries of a media playlist, numbered by its media sequence.
 func HLS(text []byte) ([]judge.Entry, error) {
-	rest, ok := bytes.CutPrefix(text, []byte("#EXTM3U\n"))
+	rest, ok := bytes.CutPrefix(withoutCarried(text), []byte("#EXTM3U\n"))
 	if !ok || !bytes.HasSuffix(text, []byte("\n")) {
 		return nil, errors.New("not a whole playlist")
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,4 +108,14 @@ func FuzzSegment(f *testing.F) {
 			t.Errorf("sound, but %+v", shape)
 		}
 	})
+}
+
+func TestACarriedTokenIsNoPartOfAName(t *testing.T) {
+	plain := read(t, playlistFile)
+	carrying := regexp.MustCompile(`\.m4s|\.mp4`).ReplaceAll(plain, []byte("$0?token={$$token}&user={$$user}"))
+	carrying = bytes.Replace(carrying, []byte("#EXT-X-TARGET"), []byte("#EXT-X-DEFINE:QUERYPARAM=\"token\"\n#EXT-X-TARGET"), 1)
+	want, _ := HLS(plain)
+	if got, err := HLS(carrying); err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
 }

@@ -26,7 +26,7 @@ func Parts(text []byte, perSegment int64) (parts []judge.Entry, err error) {
 		target   time.Duration
 		goesOn   bool // it hints at the next part, or says that there is none
 	)
-	for line := range bytes.Lines(text) {
+	for line := range bytes.Lines(withoutCarried(text)) {
 		line = bytes.TrimSpace(line)
 		switch tag, value, _ := strings.Cut(string(line), ":"); tag {
 		case "":
