@@ -8,6 +8,7 @@ import (
 
 	"lockstep/internal/archive/blob"
 	"lockstep/internal/archive/object"
+	"lockstep/internal/archive/reader"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 )
@@ -81,7 +82,15 @@ func (s *supply) fetch(ctx context.Context, stored *storeCopy, copied *regionCop
 	if err := s.Pace.wait(ctx, 1); err != nil {
 		return nil, err
 	}
-	switch b, err = copied.next(ctx, seg); {
+	mayBeMoving := storeErr == nil && s.Live.Stored(s.ch).Has(seg.Slot)
+	b, err = copied.next(ctx, seg)
+	if reader.Lacking(err) && mayBeMoving {
+		if fromStores() {
+			return b, nil
+		}
+		b, err = copied.next(ctx, seg) // a segment goes from the stores to the regions, so only in that order can it not be missed
+	}
+	switch {
 	case err == nil:
 		s.Stats.CopiedBytes.Add(uint64(len(b)))
 		if storeErr != nil {
