@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
@@ -90,29 +89,6 @@ func run(ctx context.Context, input io.Reader, args string) ([]byte, error) {
 	cmd.Stdin, cmd.Stdout = input, &output
 	err := ffmpeg.Run(cmd)
 	return output.Bytes(), err
-}
-
-// decode returns a file's first picture as a PPM: upright, and black where it is transparent.
-func decode(ctx context.Context, file []byte) ([]byte, error) {
-	const readers = "png_pipe,apng,jpeg_pipe,webp_pipe,bmp_pipe,tiff_pipe,gif,gif_pipe"
-	copied, err := os.CreateTemp("", "lockstep-slate") // ffmpeg must seek in a GIF or TIFF
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _, _ = copied.Close(), os.Remove(copied.Name()) }()
-	if _, err = copied.WriteAt(file, 0); err != nil {
-		return nil, err
-	}
-	strictness := "crccheck"
-	if bytes.HasPrefix(file, []byte("\xff\xd8")) { // ffmpeg would fill in a JPEG that is cut off, but so strict it refuses ordinary TIFFs
-		strictness = "explode"
-	}
-	pixels, err := run(ctx, copied, fmt.Sprint("-format_whitelist ", readers, " -err_detect ", strictness, " -max_pixels ", MaxPixels, " -i file:/dev/stdin -frames:v 1",
-		" -vf format=gbrap,premultiply=inplace=1,format=rgb24 -f image2pipe -c:v ppm"))
-	if err != nil || len(pixels) == 0 {
-		return nil, errors.Join(fmt.Errorf("expected a whole PNG, JPEG, WebP, GIF, BMP or TIFF picture of at most %d megapixels, and ffmpeg to read it", MaxPixels/1_000_000), err)
-	}
-	return pixels, nil
 }
 
 // fit codes the sharpest rendition that keeps to the budget.

@@ -95,10 +95,23 @@ func TestNoiseIsBlurredToFitOrRefused(t *testing.T) {
 func TestEveryKindOfFileGivesTheSamePixels(t *testing.T) {
 	t.Parallel()
 	ppm := slices.Concat([]byte("P6\n320 180\n255\n"), bytes.Repeat([]byte{255, 255, 255, 0, 0, 0}, 160*180))
-	for _, codec := range []string{"png", "png -pix_fmt rgba64be", "tiff", "bmp", "gif -pix_fmt gray", "libwebp -lossless 1 -pix_fmt bgra"} {
+	for _, codec := range []string{"png", "png -pix_fmt rgba64be", "tiff", "tiff -pix_fmt yuv444p", "bmp", "bmp -pix_fmt monob", "gif -pix_fmt gray", "libwebp -lossless 1 -pix_fmt bgra"} {
 		file := must(run(t.Context(), bytes.NewReader(ppm), "-f ppm_pipe -i pipe:0 -f image2pipe -c:v "+codec))
 		if pixels, err := decode(t.Context(), file); err != nil || !slices.EqualFunc(pixels, ppm, func(a, b byte) bool { return max(a, b)-min(a, b) <= 1 }) {
 			t.Errorf("%s was read as %.30q: %v", codec, pixels, err)
+		}
+	}
+}
+
+func TestALossyWebPKeepsItsColoursStillOrAnimated(t *testing.T) {
+	t.Parallel()
+	ppm := slices.Concat([]byte("P6\n32 32\n255\n"), bytes.Repeat([]byte{240, 30, 10}, 32*32))
+	still := must(run(t.Context(), bytes.NewReader(ppm), "-f ppm_pipe -i pipe:0 -f image2pipe -c:v libwebp -quality 100"))
+	frame := chunk("ANMF", slices.Concat([]byte{0, 0, 0, 0, 0, 0, 31, 0, 0, 31, 0, 0, 9, 0, 0, 0}, still[riffHeaderBytes:]))
+	animated := chunk("RIFF", slices.Concat([]byte("WEBP"), chunk("VP8X", []byte{2, 0, 0, 0, 31, 0, 0, 31, 0, 0}), chunk("ANIM", make([]byte, 6)), frame, frame))
+	for _, file := range [][]byte{still, animated} {
+		if pixels, err := decode(t.Context(), file); err != nil || !slices.EqualFunc(pixels, ppm, func(a, b byte) bool { return max(a, b)-min(a, b) <= 4 }) {
+			t.Errorf("it was read as %.30q: %v", pixels, err)
 		}
 	}
 }
