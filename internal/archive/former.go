@@ -61,20 +61,32 @@ func (t *session) lookAtFormer(ctx context.Context) error {
 			readers = append(readers, &reader.Reader{Reader: store, Region: fmt.Sprintf("%s's former archive %d", t.region.Name, i+1)})
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
-	defer cancel()
-	err := ownership.MarkFormer(ctx, t.writer.Store, t.packager, len(readers) > 0)
-	if err != nil && len(readers) > 0 {
-		return fmt.Errorf("noting that it has moved: %w", err)
+	if len(readers) > 0 {
+		if err := t.markFormer(ctx, true); err != nil {
+			return fmt.Errorf("noting that it has moved: %w", err)
+		}
 	}
-	t.former.Store(&readers) // a mark that is left only makes `verify` ask
+	t.former.Store(&readers)
 	return nil
 }
 
-// watchFormer looks again from time to time.
+func (t *session) markFormer(ctx context.Context, finds bool) error {
+	ctx, cancel := context.WithTimeout(ctx, record.StallTimeout)
+	defer cancel()
+	return ownership.MarkFormer(ctx, t.writer.Store, t.packager, finds)
+}
+
+// watchFormer looks again from time to time, and takes the mark away once it finds none. That may be from before the packager lost its disk.
 func (t *session) watchFormer(ctx context.Context) {
-	for len(t.formerPlaces) > 0 && timeline.Sleep(ctx, lookAtFormerEvery) {
-		if err := t.lookAtFormer(ctx); err != nil && ctx.Err() == nil {
+	for mayBeMarked := true; timeline.Sleep(ctx, lookAtFormerEvery); {
+		err := t.lookAtFormer(ctx)
+		switch {
+		case err != nil || len(*t.former.Load()) > 0:
+			mayBeMarked = true
+		case mayBeMarked:
+			mayBeMarked = t.markFormer(ctx, false) != nil // a mark that is left only makes `verify` ask
+		}
+		if err != nil && ctx.Err() == nil {
 			t.complain("nothing is copied from its old place", err)
 		}
 	}
