@@ -24,8 +24,8 @@ const (
 	maxPixels = "40000000" // is above 8K, and bounds the memory that a wrong header can claim
 )
 
-// Of returns the thumbnail of a clear segment.
-func Of(ctx context.Context, init, segment []byte, size image.Point) ([]byte, error) {
+// Of returns the thumbnail of a clear segment. Without heedsRange it takes any for limited range, as 9b6c3242 did.
+func Of(ctx context.Context, init, segment []byte, size image.Point, heedsRange bool) ([]byte, error) {
 	parsed, err := cmaf.ParseInit(init)
 	if err != nil {
 		return nil, err
@@ -42,6 +42,7 @@ func Of(ctx context.Context, init, segment []byte, size image.Point) ([]byte, er
 	if err = ffmpeg.Run(cmd); err != nil {
 		return nil, err
 	}
+	parsed.Colour.FullRange = parsed.Colour.FullRange && heedsRange
 	return shrink(decoded.Bytes(), parsed.Colour, size)
 }
 
@@ -93,25 +94,32 @@ func (p *plane) mean(at, size image.Point) int {
 	return sum / ((right - left) * (bottom - top)) >> (p.depth - 8)
 }
 
-// matrix has, times 256, what limited-range chroma adds to red, takes from green, and adds to blue.
-type matrix struct{ redByCr, greenByCb, greenByCr, blueByCb int }
+// matrix has the luma of black, and times 256, what luma adds to each colour and what chroma adds to red, takes from green, and adds to blue.
+type matrix struct{ black, byLuma, redByCr, greenByCb, greenByCr, blueByCb int }
 
-var bt601, bt709 = matrix{409, 100, 208, 516}, matrix{459, 55, 136, 541}
+func matrixOf(colour cmaf.Colour) matrix {
+	switch isBT601 := colour.Matrix == 5 || colour.Matrix == 6; { // ITU-T H.273
+	case isBT601 && colour.FullRange:
+		return matrix{0, 256, 359, 88, 183, 454}
+	case isBT601:
+		return matrix{16, 298, 409, 100, 208, 516}
+	case colour.FullRange:
+		return matrix{0, 256, 403, 48, 120, 475}
+	}
+	return matrix{16, 298, 459, 55, 136, 541}
+}
 
 func shrink(stream []byte, colour cmaf.Colour, size image.Point) ([]byte, error) {
 	planes, err := planesOf(stream)
 	if err != nil {
 		return nil, err
 	}
-	m := bt709
-	if colour.Matrix == 5 || colour.Matrix == 6 { // ITU-T H.273
-		m = bt601
-	}
+	m := matrixOf(colour)
 	level := func(scaled int) uint8 { return uint8(min(max((scaled+128)>>8, 0), 255)) }
 	small := image.NewRGBA(image.Rectangle{Max: size})
 	for at := (image.Point{}); at.Y < size.Y; at.Y++ {
 		for at.X = 0; at.X < size.X; at.X++ {
-			luma, cb, cr := 298*(planes[0].mean(at, size)-16), planes[1].mean(at, size)-128, planes[2].mean(at, size)-128
+			luma, cb, cr := m.byLuma*(planes[0].mean(at, size)-m.black), planes[1].mean(at, size)-128, planes[2].mean(at, size)-128
 			small.SetRGBA(at.X, at.Y, color.RGBA{level(luma + m.redByCr*cr), level(luma - m.greenByCb*cb - m.greenByCr*cr), level(luma + m.blueByCb*cb), 255})
 		}
 	}

@@ -40,6 +40,19 @@ func TestAThumbnailKeepsItsBytesInEveryLayout(t *testing.T) {
 	}
 }
 
+func TestFullRangeKeepsItsShadowsAndHighlights(t *testing.T) {
+	for _, grey := range []byte{14, 240} {
+		coded, err := shrink(append([]byte("YUV4MPEG2 W1 H1 F1:1 C444\nFRAME\n"), grey, 128, 128), cmaf.Colour{Matrix: 1, FullRange: true}, image.Pt(16, 9))
+		if err != nil {
+			t.Fatal(err)
+		}
+		picture, _ := jpeg.Decode(bytes.NewReader(coded))
+		if r, _, _, _ := picture.At(0, 0).RGBA(); max(byte(r>>8), grey)-min(byte(r>>8), grey) > 2 {
+			t.Errorf("%d has become %d", grey, r>>8)
+		}
+	}
+}
+
 func FuzzShrink(f *testing.F) {
 	f.Add(ramp("420jpeg", 32*18, eightBits))
 	f.Add([]byte("YUV4MPEG2 W1 H1 F1:1 C444p12\nFRAME\n123456"))

@@ -58,7 +58,7 @@ func TestAPictureIsShownInEachCodec(t *testing.T) {
 	}
 	for _, codec := range []string{"h264", "hevc"} {
 		own := slate.Track{Grid: ch.Tracks[0].Grid, Width: 640, Height: 360}.Coded(codec, 0).Showing(picture)
-		small := must(jpeg.Decode(bytes.NewReader(must(thumbnail.Of(t.Context(), own.Init(), own.Segment(7), image.Pt(320, 180))))))
+		small := must(jpeg.Decode(bytes.NewReader(must(thumbnail.Of(t.Context(), own.Init(), own.Segment(7), image.Pt(320, 180), true)))))
 		for at, red := range map[image.Point]uint32{{160, 40}: 255, {160, 140}: 0, {20, 40}: 0} {
 			if r, g, b, _ := small.At(at.X, at.Y).RGBA(); max(r>>8, red)-min(r>>8, red) > 12 || g>>8 > 12 || b>>8 > 12 {
 				t.Errorf("%s has %d %d %d at %v", codec, r>>8, g>>8, b>>8, at)

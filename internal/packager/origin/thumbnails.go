@@ -93,7 +93,7 @@ func (c *channel) makeThumbnail(ctx context.Context, stored *state, q *request) 
 			}
 		}
 		return in.decoders.take(ctx, 1, func() error {
-			picture, err := thumbnail.Of(ctx, init, media, manifest.ThumbnailSize(&ch.Tracks[track]))
+			picture, err := thumbnail.Of(ctx, init, media, manifest.ThumbnailSize(&ch.Tracks[track]), l.RecordAt(n).Accounted())
 			b = newBody(picture)
 			return err
 		})
