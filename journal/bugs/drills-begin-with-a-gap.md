@@ -33,7 +33,7 @@ That usually takes under 0.2 s to listen, and no timer is on that path.
 | `restart-and-cut.yaml`, 24 gaps | The slot ended at 12.0 s. The store took 1.2 s to start, and listened from 15.4 s. The gap was listed at 17.4 s, in a run whose other slots took up to 3.9 s. |
 
 In none did the store run for more than 0.6 s between the slot's end and 1.5 segments later. The logs do not show whether its encoder had resent the slot in that time. The judge is not changed: if it waited for a store's own word, it would excuse a product that starts slowly.
-These drills therefore still fail on a machine so busy that a store needs over a second to start.
+That is [still open](slow-start-spends-the-margin.md).
 
 `only-copy-away` failed once on that machine, with 360 late slots. Live was back 6.3 s after the drill had started two stores, where 4.3 s is usual and 5 s is the limit. Most of the usual time is `Comeback`.
-The stores took 1.2 s to start. Delaying their start by as much, on purpose, gave the same verdict and 5.4 s, and delaying the encoders changed nothing. The other 0.9 s is not traced.
+The stores took 1.2 s to start. Delaying their start by as much, on purpose, gave the same verdict and 5.4 s, and delaying the encoders changed nothing. The other 0.9 s [takes both together](slow-start-spends-the-margin.md).

@@ -68,6 +68,10 @@ func TestScenarios(t *testing.T) {
 				openbug.Expect(t, "slow-start-in-quick-turns", "live was held up").Errorf("live was held up: %v", report.ByKind)
 			} else if err != nil && name == "two-down-one-back" && isOnlyHeldUp(report) && report.Lag.Excused.Worst < backByMs && !slices.ContainsFunc(report.Examples, isApartFromThePause) {
 				openbug.Expect(t, "busy-stores-come-back-late", "live came back late").Errorf("live came back late: %v", report.ByKind)
+			} else if err != nil && name == "only-copy-away" && isLateByASlowStart(t, output, report) {
+				openbug.Expect(t, "slow-start-spends-the-margin", "live came back late").Errorf("live came back late: %v", report.ByKind)
+			} else if err != nil && name == "restarting-holder" && isLostByASlowStart(t, output, report) {
+				openbug.Expect(t, "slow-start-spends-the-margin", "was given up").Fatalf("the only copy was given up: %v", report.ByKind)
 			} else {
 				rig.Must(t, err)
 			}
