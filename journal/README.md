@@ -62,6 +62,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [replies-and-arrears](replies-and-arrears.md) | A store tells its encoder which of a backlog it needs, and tells others how far behind it is. Simulated stalls that end late fell from 12 of 100 to 2 of 1,000. | |
 | [starved-encoders](starved-encoders.md) | An encoder whose connection is open is slow and not dead, and is waited for. Starving the encoders had made 3,335 gaps in one drill. | By silent-encoders |
 | [late-slots](late-slots.md) | Late slots pass over a site whose last fetch failed, and take over a ballot whose leader has gone. A lender is asked for its init segment. Five rare kinds of lateness are understood and remain. | |
+| [folding-a-backlog](folding-a-backlog.md) | A store that cannot decide writes its old open slots into ledger files. After an hour alone it has 1.5 times its steady heap. | |
 
 ## Disks and formats
 
@@ -112,6 +113,9 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [best-copy](best-copy.md) | Encoders state evidence of their input. Stores send it ahead of their offers, and a site that loses keeps its offer for the winner's bytes. | |
 | [converting-feeds](converting-feeds.md) | The encoder converts to the declared format, and a second ffmpeg takes over in mid-slot at a change. | |
 | [which-sound-is-which](which-sound-is-which.md) | A language and a role do not identify a sound. | |
+| [keeping-until-two-sites](keeping-until-two-sites.md) | An answer says whether one disk or two sites have a segment, and Lockstep's encoder keeps it until two do. | |
+| [reading-rtmp](reading-rtmp.md) | The gateway reads RTMP's chunks and tags itself, and passes over what it does not use. | |
+| [staying-ahead](staying-ahead.md) | A channel whose feed catches up stays ahead of the clocks, so that no picture lands on a slot that has aired. | |
 
 ## Manifests and viewers
 
@@ -139,6 +143,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [breaks-from-neighbours](breaks-from-neighbours.md) | No rule of voting makes neighbouring slots agree on a late cue, so playlists pair the tags by the segment before. | |
 | [subtitles-wait](subtitles-wait.md) | Each text track has one declared wait, and later subtitles are late copies. Three forecasts went. | |
 | [subtitles](subtitles.md) | A text track is decided as any other, but gives up with the pictures. Its gap is an empty segment that no manifest shows. | Its waits, by subtitles-wait |
+| [lanes-and-blocks](lanes-and-blocks.md) | Live bodies and rewinds are made in separate lanes, each bounded in bytes. Long playlists keep their compressed blocks. | |
 
 ## Archives
 
@@ -246,3 +251,4 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [the-mix-measured](the-mix-measured.md) | With every change together, spread epochs nearly halve the lag and memory is a third. Processor time has fallen by 7 to 15%. | |
 | [earlier-figures](earlier-figures.md) | The figures of earlier builds, with their methods and targets, as the manual gave them. | |
 | [the-last-figures](the-last-figures.md) | Every run behind the manual's figures. The p99.9 through a loss is under 0.4 of the first baseline's, and the targets for processor time, one epoch and a pause are missed. | |
+| [loosened-tests](loosened-tests.md) | A second reading of nineteen loosened tests. Eight are put back, and six open bugs show by them. | |
