@@ -10,27 +10,51 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
 | [cut-off-store-keeps-an-old-init](cut-off-store-keeps-an-old-init.md) | A run that turns to a store which missed its new init segment is read under the old one |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
+| [drained-old-encoder-blocks-the-upgrade](drained-old-encoder-blocks-the-upgrade.md) | An encoder of 0.4.0 that is drained after the gate opens never finishes |
 | [dying-slot-is-late-beside-a-tiebreaker](dying-slot-is-late-beside-a-tiebreaker.md) | Beside a tiebreaker, the slot in which a site dies is later on narrow links |
+| [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
+| [encoder-knocks-at-a-former-store](encoder-knocks-at-a-former-store.md) | An encoder keeps sending init segments to a former store that answers 404 |
+| [far-bookings-load-the-nodes](far-bookings-load-the-nodes.md) | Bookings that are months away load every node today |
+| [feed-keeps-the-time-from-before-a-correction](feed-keeps-the-time-from-before-a-correction.md) | A feed that is on air keeps its old time after `confirm-time` |
+| [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
+| [hdr-match-opens-on-sdr](hdr-match-opens-on-sdr.md) | An HDR match that opens on SDR bars airs and is recorded as SDR |
+| [helm-cannot-enlarge-a-disk](helm-cannot-enlarge-a-disk.md) | A larger `store.disk` makes `helm upgrade` fail |
+| [helm-upgrade-drops-udp-ports](helm-upgrade-drops-udp-ports.md) | A client-side `helm upgrade` drops an encoder's UDP ports |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
-| [joined-slots-tag-changes](joined-slots-tag-changes.md) | With parts, the `CUE` tag before a slot that joins the next can change |
+| [late-encoders-lose-the-live-window](late-encoders-lose-the-live-window.md) | Stores that start over 3.5 s before their encoders make gaps of the live window's spooled slots |
+| [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
+| [long-round-trips-make-gaps](long-round-trips-make-gaps.md) | Round trips of over half a segment make avoidable gaps |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
+| [move-waits-for-a-starved-store](move-waits-for-a-starved-store.md) | While a site is away, a move off a starved store waits for that store |
+| [old-tracks-first-init-expires](old-tracks-first-init-expires.md) | With rotating keys, the `init.mp4` of a track that began under `1de96a6f` expires on air |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
-| [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | Pushes that wait for an anchor can lose pictures if they are many, or are moved far |
+| [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | Pushes that wait for an anchor can lose pictures if they are many, or the anchor comes as a hold ends |
 | [push-without-a-leader-stays-in-files](push-without-a-leader-stays-in-files.md) | A push that no leader hears of before its wait is over stays in files |
+| [range-lacks-partial-subtitles](range-lacks-partial-subtitles.md) | A range's HLS master leaves out subtitles that start or end within it |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
+| [recover-loses-webhook-events](recover-loses-webhook-events.md) | `recover` loses the events that a webhook was still owed |
+| [restart-forgets-addresses](restart-forgets-addresses.md) | A node that starts while DNS is down reaches no other node by name |
 | [restarted-encoder-remakes-a-slot](restarted-encoder-remakes-a-slot.md) | An encoder that restarts as the timestamps go back a little can make a slot from other pictures |
 | [return-costs-more-than-a-loss](return-costs-more-than-a-loss.md) | On busy stores, a site's return delays live more than its loss did |
 | [routes-return-to-short-stalls](routes-return-to-short-stalls.md) | Routes return to a store whose stalls are short |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
+| [short-window-waits-for-unmade-slots](short-window-waits-for-unmade-slots.md) | After a pause in which the feed jumped, live waits for a whole window to be encoded |
+| [shrunken-disks-stay-full](shrunken-disks-stay-full.md) | Disks that have shrunk to under six spans can stay full |
 | [sick-store-is-left-late](sick-store-is-left-late.md) | While a site is away, a store with a slow disk can keep its channels for over 30 s |
+| [slate-before-its-format-is-known](slate-before-its-format-is-known.md) | A slate has another format than its track if no deciding site knows that yet |
 | [slot-before-the-window-holds-up-live](slot-before-the-window-holds-up-live.md) | The slot before a window of gaps waits for an absent site, and holds up the playlist |
+| [slow-quorum-fails-calls](slow-quorum-fails-calls.md) | API calls get 503 while the control log's quorum needs a slow disk |
 | [slow-start-in-quick-turns](slow-start-in-quick-turns.md) | When stores restart in quick turns on a busy machine, live manifests are late or answer 503 |
+| [slow-start-spends-the-margin](slow-start-spends-the-margin.md) | A store that is slow to start makes live come back late, or its only copy a gap |
 | [span-opens-with-another-tag](span-opens-with-another-tag.md) | A playlist that starts with an archive span may open with another tag than live gave |
 | [splice-in-another-encoders-part](splice-in-another-encoders-part.md) | With parts, an MPD cuts late if the splice's part is another encoder's |
 | [splice-shares-a-segment](splice-shares-a-segment.md) | In HLS, the pictures after a splice share a segment with the next slot |
+| [starved-store-is-late-until-left](starved-store-is-late-until-left.md) | While a site is away, a store that is suddenly starved makes its channels late until they leave |
+| [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
+| [votes-queue-on-lossy-links](votes-queue-on-lossy-links.md) | Votes queue on a link that loses packets |
 
 ## Limits
 
@@ -44,23 +68,19 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
 | [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies |
 | [early-lone-sources-gaps-are-late](early-lone-sources-gaps-are-late.md) | If an early source is fed at one site and stops, its gaps are listed late by its lead |
-| [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [first-cue-lost-in-a-drop-out](first-cue-lost-in-a-drop-out.md) | A cue that the active input loses at every site is lost, though the backup has it |
-| [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
 | [hold-keeps-live-off-a-window](hold-keeps-live-off-a-window.md) | After a `recover` that has not heard every node, live stays off for up to a window |
 | [import-leaves-one-voter](import-leaves-one-voter.md) | An upgrade from `01d3ce3` with stores lost at two sites leaves a channel with one voter |
 | [isolated-node-misses-withdrawals](isolated-node-misses-withdrawals.md) | A node that reaches no node which has heard of a takedown or a revocation does not obey it |
 | [late-cue-races-a-vote](late-cue-races-a-vote.md) | A late cue that reaches the stores as they vote can mark its break in pieces |
-| [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [left-over-folder-stops-starting-stores](left-over-folder-stops-starting-stores.md) | A packager's folder from an earlier cluster with the same credentials stops stores that are starting |
 | [lone-jump-holds-live](lone-jump-holds-live.md) | With one fed site, a forward jump of the source holds live media for the length of the jump |
 | [no-change-without-a-quorum](no-change-without-a-quorum.md) | Without a quorum of the control log, the plan cannot change and nothing is deleted |
 | [no-first-key-no-channel](no-first-key-no-channel.md) | A protected channel publishes nothing without its first key, and a lost wrapping key ends its viewing |
 | [occasional-hlg-flickers](occasional-hlg-flickers.md) | HLG that only some keyframes state flickers in a track that is not HLG |
-| [old-tracks-first-init-expires](old-tracks-first-init-expires.md) | With rotating keys, the `init.mp4` of a track that began under `1de96a6f` expires on air |
 | [older-cue-names-no-input](older-cue-names-no-input.md) | A cue that passed through a node of `1de96a6f` airs whichever input is on air |
 | [opening-slot-lacks-sound](opening-slot-lacks-sound.md) | A slot has no sound if the feed's sound begins just as it does |
 | [paced-old-segments-set-the-time-back](paced-old-segments-set-the-time-back.md) | Old segments that come at the pace of real time set a silent channel's time back |
@@ -70,10 +90,8 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [shaka-stays-further-behind](shaka-stays-further-behind.md) | With its defaults, Shaka never makes up a slow start in low-latency HLS |
 | [shaka-waits-at-a-recordings-end](shaka-waits-at-a-recordings-end.md) | In HLS, Shaka often waits at a recording's end, and never ends |
 | [short-window-agreed-slowly](short-window-agreed-slowly.md) | With parts, two sites that meet after a pause can take just over 5 s to publish |
-| [slate-before-its-format-is-known](slate-before-its-format-is-known.md) | A slate has another format than its track if no deciding site knows that yet |
 | [start-over-waits-for-the-backlog](start-over-waits-for-the-backlog.md) | After two sites were down, `start=` playlists answer 503 until the whole backlog has crossed |
 | [subtitles-of-a-site-that-left-unheard](subtitles-of-a-site-that-left-unheard.md) | Subtitles are not awaited from a site that went down before they came |
-| [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
 | [trailing-track-starts-with-gaps](trailing-track-starts-with-gaps.md) | By default, an outside encoder's track that trails from its start by over 2.5 segments begins with gaps |
 | [two-keys-under-one-id](two-keys-under-one-id.md) | A key server that gives two sites one id with different keys can get both published |
 | [two-lost-sites-need-recover](two-lost-sites-need-recover.md) | With one disk lost and another site away, publishing waits for `recover`, which may decide a slot again |
@@ -108,10 +126,12 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [apply-undoes-anothers-change](apply-undoes-anothers-change.md) | `apply` from a stale copy silently undid another operator's change |
 | [archive-known-only-by-name](archive-known-only-by-name.md) | One archive under two names counted twice, and two clusters could share one |
 | [archive-rolled-back-under-packager](archive-rolled-back-under-packager.md) | An archive that was rolled back under a running packager kept taken-down bytes, and counted for what it had lost |
+| [archive-test-outrun-by-archiving](archive-test-outrun-by-archiving.md) | On slow cores, the archive's system test waits for stores to free a channel that they have dropped |
 | [archived-before-it-is-recorded](archived-before-it-is-recorded.md) | A match was called archived, and stores dropped it, while no lasting archive had it |
 | [archived-before-its-late-copies](archived-before-its-late-copies.md) | A channel was archived while its late copies were still in the stores |
 | [archived-late-copies-crowd-out-others](archived-late-copies-crowd-out-others.md) | Late copies that were archived already kept a store from taking more |
 | [archived-playlist-goes-back](archived-playlist-goes-back.md) | A match that ended just after a long pause got a longer last playlist once archived |
+| [archived-segment-called-lost](archived-segment-called-lost.md) | A packager called a segment lost that two regions held |
 | [archived-takedown-stays-in-an-open-file](archived-takedown-stays-in-an-open-file.md) | The takedown of an archived match left its bytes in the stores' open media files |
 | [archiving-merges-periods](archiving-merges-periods.md) | Archiving changes the Periods of a match's last MPD, if publishing paused near its end |
 | [authority-ends-with-no-warning](authority-ends-with-no-warning.md) | The cluster stopped on the day that its authority ended, with no warning or after a renewal |
@@ -119,10 +139,12 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [backlog-goes-only-to-the-dead-store](backlog-goes-only-to-the-dead-store.md) | After a store's mend, Lockstep's encoder sent its backlog only to the dead store |
 | [backlog-goes-to-a-store-that-never-voted](backlog-goes-to-a-store-that-never-voted.md) | A store died just before a move to it, and a channel with one fed site stayed off air after the mend |
 | [backlog-held-to-a-later-format](backlog-held-to-a-later-format.md) | A backlog from before a declared change of format got 412 for ever |
+| [backlog-is-reviewed-whole](backlog-is-reviewed-whole.md) | An encoder's work grew with its backlog |
 | [backlog-sets-time-back-past-a-mend](backlog-sets-time-back-past-a-mend.md) | After a mend, the only fed site's backlog stalled live for as long as the backlog was |
 | [backlogs-cue-ends-a-break-twice](backlogs-cue-ends-a-break-twice.md) | A cue that first came with a backlog ended a break twice, or left it without a tag |
 | [backup-beats-a-blank-primary](backup-beats-a-blank-primary.md) | After a move, a slot can air from the backup though one site has a blank primary |
 | [backups-own-break-airs](backups-own-break-airs.md) | A backup's own break could air over the primary, if it was announced during a drop-out |
+| [backups-race](backups-race.md) | A change of plan races with the sweep of held requests |
 | [bad-index-stops-a-channel](bad-index-stops-a-channel.md) | One bad byte in a channel's newest index stopped its recording, and filled the stores |
 | [bad-only-copy-never-decided](bad-only-copy-never-decided.md) | With a site down, a bad block in an undecided only copy held its slot open, and stopped the archives |
 | [ballot-left-to-each-other](ballot-left-to-each-other.md) | With parts, two sites that met after a pause lost a second or two in agreeing on a short window |
@@ -142,6 +164,8 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [boot-with-wrong-clocks-deletes-recordings](boot-with-wrong-clocks-deletes-recordings.md) | Members that all booted with clocks ahead deleted recordings early |
 | [both-peers-fetch-in-one-order](both-peers-fetch-in-one-order.md) | After a pause, both peers fetched the same slots from the one site that had them |
 | [break-just-after-a-stall-is-early](break-just-after-a-stall-is-early.md) | A break that fell due just after a stall was listed ahead of its picture |
+| [break-keeps-its-first-key](break-keeps-its-first-key.md) | In DASH, a whole break stays under its first key |
+| [breaks-period-moves-at-retention](breaks-period-moves-at-retention.md) | A break's Period changes at every update once retention has passed its start |
 | [broken-restore-counts-as-archived](broken-restore-counts-as-archived.md) | What an interrupted restore left behind counted as archived, and the stores freed it |
 | [browser-tests-fail-after-a-slow-start](browser-tests-fail-after-a-slow-start.md) | Four browser tests failed whenever their cluster was slow to start |
 | [bucket-answers-taken-on-trust](bucket-answers-taken-on-trust.md) | An object that a bucket could not give back counted as archived |
@@ -189,6 +213,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [clip-hides-a-lost-late-copy](clip-hides-a-lost-late-copy.md) | `clip` showed a late copy that every region had lost as a plain gap |
 | [clip-keeps-two-layouts](clip-keeps-two-layouts.md) | A clip across some changes of audio layout has two descriptions |
 | [clip-misses-a-late-start](clip-misses-a-late-start.md) | A clip of a match's opening gave up if the source was over 30 s late |
+| [clip-omits-added-sound](clip-omits-added-sound.md) | A clip left out an audio track of another coding that started or ended in its range |
 | [clip-reads-only-what-viewers-get](clip-reads-only-what-viewers-get.md) | `clip` could not export a channel that was protected, closed by secrets or blacked out |
 | [clip-replaces-a-new-file](clip-replaces-a-new-file.md) | A waiting clip replaced a file that had appeared meanwhile, with no `--force` |
 | [clip-sound-runs-early](clip-sound-runs-early.md) | A clip's sound ran early after a gap, and `clip` failed on slot numbers over 31 bits |
@@ -203,6 +228,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [confirm-misses-a-regions-retention](confirm-misses-a-regions-retention.md) | `control confirm` missed a region's lost retention if the cluster file had no channels |
 | [confirmed-start-of-slot-lost](confirmed-start-of-slot-lost.md) | Frames that had been confirmed were lost in a restart if their request ended within a slot |
 | [confirmed-subtitles-and-passed-slots-lost](confirmed-subtitles-and-passed-slots-lost.md) | Confirmed subtitles, and frames of a slot that was being passed on, were lost in a restart |
+| [confirmed-upload-goes-with-one-disk](confirmed-upload-goes-with-one-disk.md) | A segment that was called saved went with one disk |
 | [congested-primary-holds-live](congested-primary-holds-live.md) | A primary that came slower than real time held live back beside a healthy backup |
 | [console-ends-two-blackouts](console-ends-two-blackouts.md) | Ending one blackout in the console also lifted another on the same outputs |
 | [console-overwrites-a-colleague](console-overwrites-a-colleague.md) | The console's actions overwrote a colleague's change |
@@ -234,11 +260,14 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cues-lost-while-stores-are-down](cues-lost-while-stores-are-down.md) | Cues that fell in an outage of all stores were lost, though every picture was filled in |
 | [cues-wrong-at-a-switch](cues-wrong-at-a-switch.md) | At a switch of input, cancelled breaks aired and announced ones were lost |
 | [cut-as-a-booking-changes-stores](cut-as-a-booking-changes-stores.md) | Two stores that were cut off just as their booking went to others could air it beside them |
+| [cut-leaves-other-parameter-sets](cut-leaves-other-parameter-sets.md) | Split HLS stops decoding after a cut segment that ends with another site's copy |
 | [cut-link-stalls-through-far-site](cut-link-stalls-through-far-site.md) | With one link cut and the third site far away, channels stood still for seconds |
 | [cut-off-encoders-given-up](cut-off-encoders-given-up.md) | Encoders that were all cut off from their stores for over a minute lost the whole outage, though they still had it |
 | [cut-off-old-stores-copy-is-a-gap](cut-off-old-stores-copy-is-a-gap.md) | A slot behind live is a gap if its only copy is at a cut-off store that missed its move |
 | [cut-off-packager-hides-archive](cut-off-packager-hides-archive.md) | A packager that lost the stores refused old recordings that its own archive had |
 | [cut-off-region-falls-behind](cut-off-region-falls-behind.md) | A region that was cut off from the stores recorded at half of real time |
+| [cut-off-store-grows](cut-off-store-grows.md) | A store that was cut off took memory without bound |
+| [cuts-bloat-a-packager](cuts-bloat-a-packager.md) | A few hundred requests for cut segments take a packager to twice its allowance |
 | [damage-airs-from-a-site-ahead](damage-airs-from-a-site-ahead.md) | Damage that a site could not see aired if no second good site spoke within `repair_after` |
 | [damage-of-the-same-size-airs](damage-of-the-same-size-airs.md) | Damage that kept a payload's size aired if the third site's encoder was starved, or the stores were overloaded |
 | [damaged-images-keep-the-log-down](damaged-images-keep-the-log-down.md) | Damaged copies of the plan in every archive kept the control log down |
@@ -298,6 +327,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [ended-channels-fill-disk](ended-channels-fill-disk.md) | Each channel that ended kept room on every store for ever, until live channels became gaps |
 | [ended-playlist-lists-expired](ended-playlist-lists-expired.md) | An ended channel's live manifests listed expired segments for ever |
 | [ended-track-answers-404](ended-track-answers-404.md) | An ended track's live playlist turned 404, and Shaka stalled |
+| [event-loses-its-opening-burst](event-loses-its-opening-burst.md) | An event lost the first seconds of a push from a live source |
 | [events-wait-for-stores-that-never-ran](events-wait-for-stores-that-never-ran.md) | After `grow`, events did not start, and others lost their first seconds |
 | [exhausted-disks-give-up-a-loan](exhausted-disks-give-up-a-loan.md) | When all three disks were wholly full, a slot that one store lent could become a gap |
 | [expired-channel-fails-new-archive](expired-channel-fails-new-archive.md) | A new archive failed for ever on a channel that had expired everywhere |
@@ -340,6 +370,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [feed-sound-started-mid-frame](feed-sound-started-mid-frame.md) | With MPEG audio that is not aligned to its packets, a site's restart after a loss failed again and again |
 | [feed-sound-that-starts-gaps-pictures](feed-sound-that-starts-gaps-pictures.md) | When one of a feed's sounds started, stopped or came back, the pictures and the other sounds had a gap |
 | [feed-sparse-for-ever](feed-sparse-for-ever.md) | After a short spell with no stated colour, an HEVC feed lost a slot at every change of matrix |
+| [feed-that-catches-up-loses-seconds](feed-that-catches-up-loses-seconds.md) | A feed that ran late and caught up lost as many seconds |
 | [feed-unknown-language-taken-for-english](feed-unknown-language-taken-for-english.md) | A feed's sound of no stated language was published as the English track |
 | [feed-unstated-keyframe-puts-sdr-on-air](feed-unstated-keyframe-puts-sdr-on-air.md) | An HLG feed's unstated keyframe put a slot of SDR on air |
 | [feed-unstated-look-costs-slots](feed-unstated-look-costs-slots.md) | A keyframe that stated no colour or shape cost a slot of pictures |
@@ -394,11 +425,13 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [gap-ballot-outbid-on-a-long-link](gap-ballot-outbid-on-a-long-link.md) | On a long link, a gap's ballot was outbid just before its vote came |
 | [gap-ballot-outruns-a-loan](gap-ballot-outruns-a-loan.md) | A gap was decided while a lent copy was on its way |
 | [gap-drops-its-confirmed-frames](gap-drops-its-confirmed-frames.md) | Frames that had got 200 were deleted when their slot became a gap, so no backlog could fill it |
+| [gap-withdraws-a-coming-break](gap-withdraws-a-coming-break.md) | A gap withdraws a coming break |
 | [gaps-cut-anew-from-their-end](gaps-cut-anew-from-their-end.md) | A refilling archive wrote indexes over a run of gaps that no other region had |
 | [gaps-of-a-pause-not-counted](gaps-of-a-pause-not-counted.md) | Gaps that were decided behind the live window were not counted, so their alert never fired |
 | [given-up-store-does-not-halt](given-up-store-does-not-halt.md) | A store that was given up, and returned with other outcomes, did not halt |
 | [gone-while-kept-abroad](gone-while-kept-abroad.md) | A packager answered 410 for what another region kept under notice |
 | [good-copy-loses-with-time-left](good-copy-loses-with-time-left.md) | A black copy aired though a good one came in time to be listed |
+| [group-held-by-archived-channel](group-held-by-archived-channel.md) | A group could leave the file only with its archived channels' recordings |
 | [half-a-cluster-file](half-a-cluster-file.md) | Nodes took half a cluster file, and then refused the whole |
 | [held-back-uploads-given-up](held-back-uploads-given-up.md) | An encoder with the habit of not resending dropped segments that it held back for a busy store |
 | [held-gaps-lack-init](held-gaps-lack-init.md) | A new archive did not copy the init segment that a hold of only gaps names |
@@ -429,6 +462,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [joined-gap-has-two-dates](joined-gap-has-two-dates.md) | A segment that lost a later part had one date live and another with `start=` |
 | [joined-slot-has-the-next-ones-tag](joined-slot-has-the-next-ones-tag.md) | In HLS that splits, a slot that joined the next had that one's `CUE` tag |
 | [joined-slot-is-not-made-from-disk](joined-slot-is-not-made-from-disk.md) | A slot in which two time bases met lacked pictures if it could not be made from memory |
+| [joined-slots-tag-changes](joined-slots-tag-changes.md) | With parts, the `CUE` tag before a slot that joins the next can change |
 | [judge-blames-a-restarted-store](judge-blames-a-restarted-store.md) | The judge could blame a store that was once full, and had restarted |
 | [judge-blames-loss-behind-lost-receipts](judge-blames-loss-behind-lost-receipts.md) | The judge called gaps avoidable when receipts were lost along with frames |
 | [judge-counts-no-archive](judge-counts-no-archive.md) | The drill `region-down-small-disks` failed, because its judge read no archive |
@@ -441,6 +475,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [kept-filler-drops-programme](kept-filler-drops-programme.md) | Filler that was kept across a restart dropped the programme after it |
 | [kept-frames-lose-their-sound](kept-frames-lose-their-sound.md) | After a head end's restart, the frames that waited for an anchor lost their sound |
 | [kept-input-erased-past-its-limit](kept-input-erased-past-its-limit.md) | Kept input was erased far beyond its limit |
+| [kept-input-outlasts-its-channel](kept-input-outlasts-its-channel.md) | Kept input outlasted retention and takedowns |
 | [keyless-track-airs-during-an-upgrade](keyless-track-airs-during-an-upgrade.md) | Until an upgrade was complete, a track with no key of its class went out under another's |
 | [keys-outlast-the-retention](keys-outlast-the-retention.md) | Archives kept a record for each key period for ever |
 | [killed-script-leaves-a-child](killed-script-leaves-a-child.md) | The ingest script could leave a child behind, which kept the feed's port |
@@ -449,6 +484,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [large-store-is-overbooked](large-store-is-overbooked.md) | A store with 32 cores was booked for 32,000 segments a second |
 | [last-block-of-votes-log](last-block-of-votes-log.md) | A bad last block of the votes log silently lost a vote, so a slot could get two outcomes |
 | [last-filled-slot-lacks-sound](last-filled-slot-lacks-sound.md) | The last slot that the backup filled could have no sound |
+| [last-period-moves-once-its-start-expired](last-period-moves-once-its-start-expired.md) | An archived channel's last MPD gets another first Period |
 | [last-site-to-catch-up-given-up](last-site-to-catch-up-given-up.md) | When every encoder had lagged, the last to catch up lost the slots that it alone had |
 | [late-backup-is-not-verified](late-backup-is-not-verified.md) | A backup that was copied in after the packager had started was served, but never verified or copied |
 | [late-booking-archived-empty](late-booking-archived-empty.md) | A booking that is committed after its end is archived with no slots, and reported as lost |
@@ -460,9 +496,9 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [late-copy-comes-too-late](late-copy-comes-too-late.md) | An outside encoder's late copies were refused once `retention` had passed |
 | [late-copy-confirmed-from-memory](late-copy-confirmed-from-memory.md) | An outside encoder got 200 for a late copy that was on no disk |
 | [late-copy-drops-hosts-own-file](late-copy-drops-hosts-own-file.md) | A cluster file copied late to one store made another host drop its own version |
+| [late-copy-is-not-repaired](late-copy-is-not-repaired.md) | A late copy was not copied again when one of its two was lost |
 | [late-copy-uncovers-a-blackout](late-copy-uncovers-a-blackout.md) | Late copies uncovered a blackout in a clip of what viewers get |
 | [late-copy-waits-for-stopped-voters](late-copy-waits-for-stopped-voters.md) | A late copy reaches clips slowly if its gap's stores have been drained and stopped |
-| [late-encoders-lose-the-live-window](late-encoders-lose-the-live-window.md) | Stores that start over 3.5 s before their encoders make gaps of the live window's spooled slots |
 | [late-end-leaves-a-gap](late-end-leaves-a-gap.md) | An end that was committed late made a low-latency match's last segment a gap |
 | [late-extension-leaves-other-changes](late-extension-leaves-other-changes.md) | A call whose extension came too late got 409, though its other changes stood |
 | [late-extension-makes-half-a-change](late-extension-makes-half-a-change.md) | A call whose extension came too late left its other changes in force |
@@ -524,11 +560,13 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [lost-records-delete-media](lost-records-delete-media.md) | A store whose `state` folder was missing or old deleted its intact media within seconds |
 | [lost-redundancy-unseen](lost-redundancy-unseen.md) | A dead backup, dead encoders before a start, and a feed that reached one site raised nothing |
 | [lost-sound-airs-the-backups-break](lost-sound-airs-the-backups-break.md) | A short loss of sound started the backup's own break over the primary's pictures |
+| [lost-store-leaves-a-backlog-doubted](lost-store-leaves-a-backlog-doubted.md) | A good backlog was doubted if its store was lost before judging it |
 | [lowered-bitrate-taken-for-loss](lowered-bitrate-taken-for-loss.md) | Lowering a constant bitrate cost a slot at every site |
 | [manifests-misdescribe-media](manifests-misdescribe-media.md) | Manifests misdescribed codecs, languages and bitrates, and an ended channel's MPD never ended |
 | [many-slices-do-not-decrypt](many-slices-do-not-decrypt.md) | ffmpeg could not open encrypted pictures of over 42 slices |
 | [many-unheard-changes-halt-a-match](many-unheard-changes-halt-a-match.md) | Over 32 changes to a booking that its stores did not hear of halted the match |
 | [map-inserted-before-a-gap-part](map-inserted-before-a-gap-part.md) | A playlist of parts gained an `EXT-X-MAP` in front of a gap part that it had listed |
+| [match-with-a-hole-is-archived](match-with-a-hole-is-archived.md) | A match with lost segments was archived by itself, and could then not be salvaged |
 | [media-outlives-its-retention](media-outlives-its-retention.md) | Media outlived its retention, in three ways |
 | [media-under-refused-init](media-under-refused-init.md) | Media that followed a refused init segment was published under the old one, and did not decode |
 | [member-keeps-its-compressors](member-keeps-its-compressors.md) | A control member's memory did not return after 300 short matches |
@@ -538,6 +576,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [mend-waits-for-another-sites-move](mend-waits-for-another-sites-move.md) | With a late source, a mend waited until the source reached another site's move |
 | [mended-store-refuses-a-backlog](mended-store-refuses-a-backlog.md) | After a mend, the new store answered 503 for the segments of the outage |
 | [mended-stores-not-asked](mended-stores-not-asked.md) | With a late source, packagers never asked a mended channel's new stores |
+| [mending-overruns-the-reserve](mending-overruns-the-reserve.md) | Mending gave the same free disk out again and again |
 | [mending-takes-another-regions-version](mending-takes-another-regions-version.md) | Where archives disagreed, mending overwrote one region's recording with another's |
 | [missed-file-skips-notice](missed-file-skips-notice.md) | A store that had missed a cluster file did not wait for a region's notice |
 | [missed-move-two-outcomes](missed-move-two-outcomes.md) | Two stores that missed a move before a channel started could give a slot two outcomes |
@@ -576,6 +615,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [new-track-cannot-trail](new-track-cannot-trail.md) | A track that a change of ladder started lost its first slot if it trailed |
 | [next-break-lost](next-break-lost.md) | One frame of overlap between two breaks lost the second |
 | [next-weeks-booking-blanks-a-copied-match](next-weeks-booking-blanks-a-copied-match.md) | Next week's booking with the same key made tonight's copied match all gaps |
+| [nginx-delays-cut-parts](nginx-delays-cut-parts.md) | The shipped nginx file delays the parts after a splice |
 | [nginx-queues-refusals](nginx-queues-refusals.md) | The nginx file queued viewers for a refusal, and turned 503 into 502 |
 | [nginx-serves-a-removed-output](nginx-serves-a-removed-output.md) | nginx served the cached media of an output that was removed |
 | [node-gives-way-too-readily](node-gives-way-too-readily.md) | A node gave way to a recovered cluster file too readily |
@@ -620,6 +660,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [outside-channel-waits-for-own-encoder](outside-channel-waits-for-own-encoder.md) | An outside encoder's channel with no input stalled when the site's own, unrelated encoder hung |
 | [outside-clients-stay-on-dead-connections](outside-clients-stay-on-dead-connections.md) | Key requests and webhooks stayed on a dead connection for a quarter of an hour |
 | [outside-encoder-taken-for-dead](outside-encoder-taken-for-dead.md) | By default, an outside encoder whose connections are closed is taken for dead |
+| [overlapping-break-becomes-an-interstitial](overlapping-break-becomes-an-interstitial.md) | A break that outlasts the one it starts in becomes an interstitial afterwards |
 | [overload-cuts-the-check-short](overload-cuts-the-check-short.md) | Overloaded stores aired damage if the other sites were over 250 ms behind |
 | [overload-outlasts-keep](overload-outlasts-keep.md) | An overload that outlasted the encoders' `keep` lost the stalled channels' segments |
 | [overloaded-stores-air-damage](overloaded-stores-air-damage.md) | Overloaded stores can air damage that its site cannot see |
@@ -695,6 +736,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [recover-decides-slot-again](recover-decides-slot-again.md) | `recover` decided a listed slot again if every node that knew it was out of reach |
 | [recover-fails-on-a-webhook](recover-fails-on-a-webhook.md) | `recover` failed if only the encoders knew of a webhook |
 | [recover-forgets-archives](recover-forgets-archives.md) | After `recover`, ended matches answered 503, and a new encoder replaced `init.mp4` |
+| [recover-forgets-half-the-keys](recover-forgets-half-the-keys.md) | After `recover`, a repeat of a call from before the last 50,000 was made twice |
 | [recover-goes-by-first-file](recover-goes-by-first-file.md) | After two lost disks, `recover` put the cluster back on the file that it was installed with |
 | [recover-loses-keys-and-ladders](recover-loses-keys-and-ladders.md) | `recover` lost the idempotency keys and unused ladders that were newer than its image |
 | [recover-refuses-for-ever](recover-refuses-for-ever.md) | `recover` refused for ever if the surviving store had missed the last `apply` |
@@ -782,6 +824,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [returning-store-proposes-old-file](returning-store-proposes-old-file.md) | A store that missed an `apply` proposed its old file again |
 | [revocation-does-nothing](revocation-does-nothing.md) | A revocation missed another letter case, a revoked console and a cut-off node |
 | [revoked-user-is-not-told](revoked-user-is-not-told.md) | A revoked user got a TLS error, where the manual promised 403 |
+| [rewinds-refuse-live-playlists](rewinds-refuse-live-playlists.md) | Rewinds, or long windows alone, get live playlists refused |
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog had crossed, some of its listed segments answered 503, "too many requests" |
 | [rewinds-wait-for-dead-stores](rewinds-wait-for-dead-stores.md) | With a site or every store down, rewinds took 7.5 s or got 503, though the archive had them |
 | [ring-overtakes-a-live-answer](ring-overtakes-a-live-answer.md) | A store broke off a large copy that was near the end of its ring |
@@ -791,6 +834,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [route-waits-for-an-abstainer](route-waits-for-an-abstainer.md) | A route waited for a receiver that had said that it abstains |
 | [rtmp-airs-garbled-pictures](rtmp-airs-garbled-pictures.md) | RTMP aired garbled pictures or silence, and health was `ok` |
 | [rtp-port-shared](rtp-port-shared.md) | Error correction, reports, late repeats or a stray packet on an RTP port made gaps |
+| [rtp-rival-with-the-same-source](rtp-rival-with-the-same-source.md) | A second RTP sender with the same source number took the channel |
 | [rtp-second-path-from-ffmpeg](rtp-second-path-from-ffmpeg.md) | A second RTP path made gaps of every segment if the sender was ffmpeg |
 | [run-unknown-at-another-store](run-unknown-at-another-store.md) | A run that turned to another store could be read under its old init segment, or have filler published |
 | [runaway-encoder-owns-future](runaway-encoder-owns-future.md) | One encoder that ran faster than real time had its pictures published for minutes in place of two live ones |
@@ -815,6 +859,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [second-loss-passes-for-expiry](second-loss-passes-for-expiry.md) | A held span that had once expired could be lost with no alarm |
 | [second-try-passes-no-segment](second-try-passes-no-segment.md) | A copy that was passed on after a 404 was confirmed, and lost |
 | [segments-after-part-takeover](segments-after-part-takeover.md) | After another site filled in one part, later segments and clips did not decode |
+| [segments-beside-a-break-are-lost](segments-beside-a-break-are-lost.md) | The segments beside a long hole, a dead uplink or the end of two uplinks were lost or silent |
 | [sender-exhausts-a-gateways-memory](sender-exhausts-a-gateways-memory.md) | One sender could exhaust an encoder's memory |
 | [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A push stayed at a site that was cut off from the others |
 | [shared-units-make-a-false-hole](shared-units-make-a-false-hole.md) | A shorter reorder delay was taken for a loss if pictures shared PES packets |
@@ -837,6 +882,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [slate-ignores-lateness](slate-ignores-lateness.md) | A slate of sound, or before the first media, ignores how late its track is presented |
 | [slate-keeps-first-format](slate-keeps-first-format.md) | After encoders change a track to a rare form of AAC, its slate keeps the first format |
 | [slate-misses-change-late-in-backlog](slate-misses-change-late-in-backlog.md) | After a pause, slates missed a change of format late in the backlog |
+| [slate-pictures-misread](slate-pictures-misread.md) | Slate pictures aired blank or on their side, and ordinary ones were refused |
 | [slates-queue-behind-rewinds](slates-queue-behind-rewinds.md) | Live slates queued behind rewinds, and a frozen HTTP/2 viewer was never dropped |
 | [slates-share-a-period](slates-share-a-period.md) | Two slates under different init segments shared a Period |
 | [slewing-clocks-make-gaps](slewing-clocks-make-gaps.md) | A pause made gaps if only one site was fed and clocks were slewing |
@@ -863,7 +909,9 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [sparse-timestamps-make-false-holes](sparse-timestamps-make-false-holes.md) | A turn from video to film was taken for losses if few pictures had timestamps |
 | [spent-cues-displace-messages](spent-cues-displace-messages.md) | After 32 breaks, programme starts were no longer listed |
 | [splice-after-a-full-packet](splice-after-a-full-packet.md) | A signalled splice was taken for a loss if the picture before it exactly filled its last packet |
+| [split-mpd-shows-grey](split-mpd-shows-grey.md) | With parts, a split MPD shows grey in place of the operator's slate |
 | [split-outputs-can-be-late](split-outputs-can-be-late.md) | An output that splits could be later than promise 5 allows |
+| [split-segment-exceeds-its-target](split-segment-exceeds-its-target.md) | A split playlist's segment can exceed its target duration |
 | [spooled-media-outlasts-its-cues](spooled-media-outlasts-its-cues.md) | An encoder dropped the cues of media that was still in its spool |
 | [srt-answer-sent-once](srt-answer-sent-once.md) | An SRT call failed if the listener's one answer was lost |
 | [srt-call-abandoned](srt-call-abandoned.md) | An SRT caller dropped a call that the head end had accepted |
@@ -876,6 +924,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [srt-stalled-sender-ousts-replacement](srt-stalled-sender-ousts-replacement.md) | A stalled SRT sender that woke briefly had its replacement disconnected |
 | [stale-copy-puts-address-back](stale-copy-puts-address-back.md) | `apply` from a stale copy put a node's old address or folder back unnoticed |
 | [stale-lender-hides-mended-channels](stale-lender-hides-mended-channels.md) | With no quorum, a restarted encoder could lack the channels that mending gave it |
+| [stall-at-the-end-loses-seconds](stall-at-the-end-loses-seconds.md) | A stall across a channel's end lost its last seconds |
 | [stall-ends-a-break-early](stall-ends-a-break-early.md) | After a stall, a break with a duration ended before its last picture |
 | [stall-ends-an-inner-break-early](stall-ends-an-inner-break-early.md) | After a stall, an advertisement ends early if one section started it together with a longer break |
 | [stall-ends-other-breaks-early](stall-ends-other-breaks-early.md) | After a stall, a break ended early if its cue was immediate or had several descriptors |
@@ -905,6 +954,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [stores-keep-a-takedowns-bytes](stores-keep-a-takedowns-bytes.md) | Stores kept a takedown's bytes until they expired |
 | [stores-never-show-on-a-narrow-link](stores-never-show-on-a-narrow-link.md) | On a narrow link the stores never got to show an ended channel, and its playlists answered 503 |
 | [stores-start-before-the-spool](stores-start-before-the-spool.md) | Stores that started before their encoders made gaps of the encoders' whole backlog |
+| [stories-need-a-punctual-feed](stories-need-a-punctual-feed.md) | Three stories of head ends fail on a machine that cannot keep their feeds and encoders on time |
 | [stray-init-outvotes-two-sites](stray-init-outvotes-two-sites.md) | One site's stray init segment set the format of opening slates, against both other sites |
 | [stream-keeps-an-old-plan](stream-keeps-an-old-plan.md) | An outside encoder's stream broke when its channel moved, and was not held to a newly declared format |
 | [stuck-channel-pins-files](stuck-channel-pins-files.md) | A channel that could not be archived, or was removed too early, kept every other channel's media on the disk |
@@ -916,9 +966,14 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [successor-cannot-offer-an-undecided-slot](successor-cannot-offer-an-undecided-slot.md) | An undecided slot that only a dead store's encoder has becomes a gap, though the store is replaced |
 | [surround-aac-airs-no-sound](surround-aac-airs-no-sound.md) | Surround AAC aired no sound, and health was `ok` |
 | [takedown-ends-a-long-window](takedown-ends-a-long-window.md) | Taking down a match's last seconds ended an output's whole window |
+| [test-kills-late-ffmpegs](test-kills-late-ffmpegs.md) | A test killed a slot's only two encoders before they had sent it |
+| [test-player-lacks-its-workaround](test-player-lacks-its-workaround.md) | The tests' low-latency hls.js stalled whenever a busy machine made it change rendition |
+| [test-reads-an-open-recording](test-reads-an-open-recording.md) | A test read its recording a second after the last slot, and took it for short |
 | [third-store-brings-back-old-file](third-store-brings-back-old-file.md) | The third store, back on an empty folder, took a recovered cluster to an old file, and recordings were deleted |
+| [thumbnails-crush-full-range](thumbnails-crush-full-range.md) | Thumbnails of a full-range track lost their shadows and highlights |
 | [tidy-drops-what-the-long-archive-lacks](tidy-drops-what-the-long-archive-lacks.md) | Tidying a move deleted segments that the only lasting archive lacked |
 | [times-come-back-as-typed](times-come-back-as-typed.md) | The API gave times back as they were typed |
+| [tools-fail-on-tokens-and-splits](tools-fail-on-tokens-and-splits.md) | `check` and `clip --origin` failed on outputs that carry a token or split |
 | [tools-ignore-heirs](tools-ignore-heirs.md) | The operator's tools did not count the stores that had taken over an ended match |
 | [track-under-a-lesser-key](track-under-a-lesser-key.md) | 4K or HD went out under a lesser track's key, and fixed keys changed |
 | [trailing-cue-lost-in-a-restart](trailing-cue-lost-in-a-restart.md) | A short restart of the only site with trailing pictures published them without their break |
@@ -979,6 +1034,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [verify-calls-a-hold-nothing](verify-calls-a-hold-nothing.md) | `archive verify` said "nothing is recorded" of an ended channel that a hold kept |
 | [verify-fails-a-late-source](verify-fails-a-late-source.md) | `archive verify` called healthy recordings broken if their source was late |
 | [verify-misses-a-takedown](verify-misses-a-takedown.md) | `archive verify` passed an archive that had missed a takedown |
+| [verify-passes-before-late-copies-move](verify-passes-before-late-copies-move.md) | After an archive was moved, `verify` passed before its late copies had followed |
 | [verify-skips-the-plans-copy](verify-skips-the-plans-copy.md) | `archive verify` passed a damaged copy of the plan, and left archived channels out with no quorum |
 | [versions-unseen-with-channel-retention](versions-unseen-with-channel-retention.md) | A bucket that keeps versions got no warning if only channels had a retention |
 | [viewers-exhaust-packager](viewers-exhaust-packager.md) | Slow readers took a packager past its stated memory, and start-over on every channel got reloads refused |
