@@ -25,7 +25,15 @@ They were weighed by argument, and only the last was built.
 
 ## Cost
 
-No upload and no vote waits for any of this, so it adds nothing to the lag by design. While its site was cut off, an encoder of 200 small channels wrote 600 spares a second.
+No upload and no vote waits for any of this. These are from 100 small channels of six tracks on four shared cores, in two runs of 25 s for each build, in turn. The later build also [folds backlogs](folding-a-backlog.md), and repairs late copies.
+
+| | Before | After |
+|---|---|---|
+| Cores for a store | 0.197, 0.197 | 0.206, 0.205 |
+| Cores for an encoder | 0.109, 0.104 | 0.112, 0.111 |
+| Mean lag, beside the first run's | 0, +0.7 ms | -0.3, +0.9 ms |
+
+While its site was cut off, an encoder of 200 such channels had 600 spares a second to write. It went from about 0.15 cores to 0.29, and from 67 to 108 MiB in two minutes. The limit on spares ends that growth after about four.
 
 ## What is left
 

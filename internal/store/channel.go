@@ -89,6 +89,7 @@ func (ch *channel) joinParts() {
 	s := ch.s
 	ch.keys, ch.blackouts = keyring.New(ch.Channel, &s.keys), blackouts.New(ch.Channel, &s.blackouts)
 	ch.retention.BeforeRise, ch.blackouts.Anchors = ch.blackouts.Remember, &ch.anchors
+	ch.retention.BeforeOwnRise = ch.noteUnknown
 	ch.formats, ch.leases = formats.New(ch.Channel, &s.gate, ch.keys, ch.blackouts), lease.New(ch.Channel)
 	ch.comparison = comparison.New(ch.supply, &ch.anchors)
 	ch.voters = membership.New(ch.supply, ch.leases, &s.member)

@@ -106,6 +106,15 @@ func (ch *channel) moveLowWatermark() {
 	}
 }
 
+// noteUnknown has each track remember whether it lacks an outcome of some slots that are archived, since those may be gaps.
+func (ch *channel) noteUnknown(from, to timeline.Slot) {
+	if ch.Cfg != nil && ch.s.gate.Writes(outcome.Accounted) {
+		for _, t := range ch.Tracks {
+			t.NoteUnknown(from, to)
+		}
+	}
+}
+
 // hearLowWatermark takes a peer's. Each copy that it passes takes memory again, as a late copy or until the archives have vouched
 // for its slot. So channels with a folded backlog take turns. The peer says it again whenever it is asked about those slots.
 func (ch *channel) hearLowWatermark(mark outcome.Bookmark) {

@@ -175,3 +175,28 @@ func TestASiteThatIsAwayUntilTheChannelIsArchivedOffersWhatItNeverSawDecided(t *
 		t.Errorf("it offers %+v", offer)
 	}
 }
+
+// So it is with a store that has lost the channel: regions still tell it of their archives, and no peer tells it of outcomes.
+func TestAStoreThatNeverHadAnArchivedSlotsOutcomeTakesItsLateCopy(t *testing.T) {
+	r := afterOneSlot(t)
+	r.replan(func(c *config.Cluster) {
+		c.Regions, c.Retention = append(c.Regions, config.Region{Name: "south"}), 30*time.Second
+	})
+	r.cutLinks([2]string{"a", "c"}, [2]string{"b", "c"})
+	c := r.hosts[2]
+	for range 120 {
+		r.feed(time.Second)
+		below := max(r.ch.SlotAt(r.now.Wall)/10*10-10, 100)
+		r.archive("north", below, 1)
+		r.archive("south", below, 2)
+	}
+	r.restartAllAfter(time.Second)
+	r.restartAllAfter(time.Second)
+	if below := c.news().LowWatermark.Below; below <= 105 {
+		t.Fatalf("the low watermark is %d", below)
+	}
+	c.expectCustody(105, wire.Lacked)
+	if !c.sendLate(105, "late") || !c.holdsLate(105, "late") {
+		t.Error("the copy is dropped")
+	}
+}

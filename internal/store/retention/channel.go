@@ -17,6 +17,8 @@ type Channel struct {
 	*slots.Channel
 	// BeforeRise, unless it is nil, is told of the slots that the low watermark is about to pass.
 	BeforeRise func(from, to timeline.Slot)
+	// BeforeOwnRise is the same, but only if the mark is not another store's.
+	BeforeOwnRise func(from, to timeline.Slot)
 
 	Archives *Recordings
 

@@ -40,6 +40,9 @@ func (ch *Channel) Tend(end timeline.Slot) (save bool) {
 	if passed && ch.Active() { // only a peer can say whether such a copy is of a gap
 		mark, passed = ch.Archives.LastMark(ch.FirstUndecidedCopy(ch.LowWatermark.Below, mark.Below))
 	}
+	if passed && ch.BeforeOwnRise != nil {
+		ch.BeforeOwnRise(ch.LowWatermark.Below, mark.Below)
+	}
 	save = passed && ch.RaiseLowWatermark(mark)
 	ch.freeBetweenMarks()
 	return save

@@ -57,12 +57,22 @@ func (t *Track) GapsWithin(from, to timeline.Slot) span.Set[timeline.Slot] {
 // OldGaps returns those that the track remembers, but for any that are taken down.
 func (t *Track) OldGaps() span.Set[timeline.Slot] { return t.oldGaps.Minus(t.Channel.TakenDown) }
 
-// GapsKnownFrom returns the slot below which the track may have forgotten gaps.
+// NoteUnknown is told of the slots [from, to) before the low watermark passes them on the archives' word, which does not say which were gaps.
+// The store may never have had their outcomes, as when they were another store's. It needs outcome.Accounted.
+func (t *Track) NoteUnknown(from, to timeline.Slot) {
+	cfg := t.Channel.Cfg
+	if t.LacksOutcome(max(from, cfg.First), min(to, cfg.End)) {
+		t.unknownBelow = to
+		t.Channel.Commits.Records = t.appendOldGaps(t.Channel.Commits.Records)
+	}
+}
+
+// GapsKnownFrom returns the slot below which the track may have forgotten gaps, or never have known of them.
 func (t *Track) GapsKnownFrom() timeline.Slot {
 	if len(t.oldGaps) < 2*MaxOldGaps {
-		return BeforeAll
+		return t.unknownBelow
 	}
-	return t.oldGaps[0]
+	return max(t.oldGaps[0], t.unknownBelow)
 }
 
 // TellOldGaps must come before any message that gives a store the low watermark.
@@ -88,10 +98,15 @@ func (ch *Channel) FirstUndecidedCopy(from, to timeline.Slot) timeline.Slot {
 }
 
 func (t *Track) appendOldGaps(b []byte) []byte {
-	if len(t.oldGaps) == 0 {
+	if len(t.oldGaps) == 0 && t.unknownBelow == 0 {
 		return b
 	}
 	return t.AppendRecord(b, OldGapsRecord, t.codeOldGaps)
 }
 
-func (t *Track) codeOldGaps(c *codec.Coder) { fields.Slots(c, &t.oldGaps) }
+func (t *Track) codeOldGaps(c *codec.Coder) {
+	fields.Slots(c, &t.oldGaps)
+	if t.unknownBelow != 0 && !c.Reading() || c.Reading() && c.More() {
+		codec.Int(c, &t.unknownBelow)
+	}
+}

@@ -26,9 +26,10 @@ type Track struct {
 	folded span.Map[page] // see folded.go
 	ledger span.Map[Entry]
 
-	listedAt int // see Retain
-	inits    inits
-	oldGaps  span.Set[timeline.Slot] // see old_gaps.go
+	listedAt     int // see Retain
+	inits        inits
+	oldGaps      span.Set[timeline.Slot] // see old_gaps.go
+	unknownBelow timeline.Slot           // likewise
 }
 
 // Open returns the ranges that are not folded. Callers may change a range's exported fields, and nothing else.
