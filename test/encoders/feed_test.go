@@ -116,6 +116,9 @@ func TestALossAtOneSiteOrTwoIsNeverSeen(t *testing.T) {
 			b.feed.Lose(b.at(4+2*i, 1500*time.Millisecond), 300*time.Millisecond, sites...)
 		}
 		b.sleepUntil(15, 1500*time.Millisecond)
+		for _, track := range b.ch.Tracks { // only the first site has slots 12 and 13
+			awaitRecording(t, trackURL(b.Cluster, 0, b.ch, track), b.ch, b.first+12, b.first+14, time.Until(b.at(14+3, 0)))
+		}
 		b.stopEncoder(0)
 		b.startEncoder(0, "ffmpeg")
 	})
