@@ -18,32 +18,21 @@ So has [a slot at one site in a test of full disks](bugs/undecided-slot-taken-fo
 | `long-pause` had 270 late slots. Its backlog was listed within 36 s, against 33 s in a run that passed. | Five drills shared eleven cores. No slot was lost. | Whether its stores lacked processors. |
 | Three [audit runs](audits.md#the-api-mending-feeds-encryption-outputs-disks-and-upload-streams) had avoidable gaps. | In one, the audit's own head end lagged. | Anything more, since their records were not found. A fourth such run was a real bug. |
 
-## Two system tests that need processors to spare
+## System tests on saturated cores
 
-A model ran these two again, on this build and on `1de96a6f`. Neither test was changed. The first failures' logs hold no measure of ffmpeg's lag, so their causes are inferred from these runs.
+A model ran these again on three busy cores, with the logs kept. Those that it traced are [a slot whose encoders were killed](bugs/test-kills-late-ffmpegs.md), [a recording that was read too soon](bugs/test-reads-an-open-recording.md),
+[a stall of hls.js](bugs/test-player-lacks-its-workaround.md), [three stories of head ends](bugs/stories-need-a-punctual-feed.md) and [drills whose stores start slowly](bugs/slow-start-spends-the-margin.md).
+So are [lost slots of sound](bugs/lagging-encoders-pass-for-punctual.md), [a starved ffmpeg's backlog](bugs/starved-ffmpeg-loses-its-backlog.md), [the wrong site's sound](bugs/wrong-programme-beats-lagging-sites.md) and [a viewer who was cut off](bugs/live-viewer-cut-off-for-rewinds.md). These are left:
 
-**`test/inputs` expects its encoders to keep up.** Its lost slots of sound have since been traced to [a rule of the stores](bugs/lagging-encoders-pass-for-punctual.md) and to [the ending of a starved ffmpeg](bugs/starved-ffmpeg-loses-its-backlog.md).
-Where sound is many seconds late, other stories fail. `other-programme` aired the wrong site's sound while the two good sites delivered none, which is [fixed](bugs/wrong-programme-beats-lagging-sites.md).
-`primary-at-one-site` aired the backup on both builds. With sound 9 s late, `failover` and `drift` did not see their switch and their correction where they expect them. Those were not traced.
-With the stores' rule fixed, `TestASiteThatMissesAJumpComesBackInStep` still lost one slot on two channels, on saturated cores. The only site with it missed the last deadline, and the log does not show whether another was on time.
-
-**`TestThreeFFmpegsSurviveARestart` has a gap in slot 5.** The test kills the only two encoders of that slot 0.7 s after it ends. The recipe's test picture stays late by as long as ffmpeg took to start.
-On busy cores, an ffmpeg that was made to start 0.3 s later gave that same gap on both builds. With no added delay, this build passed.
-
-## Two tests that each failed once on saturated cores
-
-Neither was changed. A third [has been traced](bugs/live-viewer-cut-off-for-rewinds.md).
-
-| Test | What its log shows | What it does not |
+| Test | What is known | What is not |
 |---|---|---|
-| `TestPartsReachTheScreenSoonThroughFaults` | Before any fault, hls.js gave up a load, and then stalled for 3.9 s at a segment's end. The other players were on time. | That it is [the stall after a change of rendition](hlsjs-stall-after-a-switch.md), which it matches in place and length. |
-| `TestALossAtOneSiteOrTwoIsNeverSeen` | The last slot was still open, and there was no gap. One site had it, and its copy was on its way. | Why the second site's ffmpeg had not delivered it. |
+| `TestALossAtOneSiteOrTwoIsNeverSeen` once had two gaps in slots that only one site was fed. | That site's pictures missed the last deadline, and its sound came. It began just as every site starts a second ffmpeg, on three cores that a drill was also using. In later runs on crowded cores, ffmpegs with pictures waited 18 times as long as they ran. | That they were starved in that run. The encoders logged nothing. |
+| `TestASiteThatMissesAJumpComesBackInStep` once lost one slot on two channels. | The only site with it missed the last deadline. It passed one run on three cores that another test had saturated. | Whether another site was on time. |
+| `TestPartsReachTheScreenSoonThroughFaults` once missed its delay, with over 140 threads waiting for 32 cores. | It failed both runs on three cores, where `.ci/run` gives it five. Parts took up to 1.5 s to load, players stalled, and they make up only a tenth of a second in each. With two of its six players it passed there. | Whether the first failure was the same, since no log is left. |
+| `TestEventsOutliveTheSiteThatTakesTheirPushes` was [once on air again after over 8 s](events-that-run-themselves.md#room). | Both new senders reached the gateway 4 s after they were started. In two runs on three cores, senders took under 0.5 s to start, and were on air within 5 s. | Whether they started late. It was not reproduced. |
 
-## Seen once, while version 5 was tried
-
-| What was seen | What is known |
-|---|---|
-| `TestThreeFFmpegsSurviveARestart` had a gap, and `TestPartsReachTheScreenSoonThroughFaults` missed its delay. So did several drills and stories of `test/inputs`. | Over 140 threads were waiting for 32 cores. All passed with cores to spare. |
+Five drills that shared three cores never began to publish. Their relays, which have one thread there, had run for about a sixtieth of the time that they had waited, and held 5,000 to 11,000 sockets each.
+With a higher priority that fell to about 550, but the stores' syncs then took over 5 s. In one pair of drills beside 15 busy loops, both failed with and without that priority, so the relay was not changed.
 
 ## Seen in five recorded upgrades from `c35a30af`
 
