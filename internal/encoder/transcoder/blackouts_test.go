@@ -11,6 +11,7 @@ import (
 	"lockstep/internal/base/span"
 	"lockstep/internal/media/cmaf"
 	"lockstep/internal/media/timeline"
+	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
 )
@@ -22,11 +23,17 @@ type watched struct {
 	isHeld map[int]bool // on its way, so that it belongs before a blackout in which it only arrives
 
 	goesByClock bool // alone, as a planned blackout does
+
+	// decidedBy has the moves that each site's store knew once it could decide a slot. One that is recorded later hides nothing there.
+	decidedBy [outcome.Sites]map[timeline.Slot]anchor.Moves
 }
 
 func watch(r *reconnects) *watched {
 	r.decideByCopies()
 	w := &watched{reconnects: r, cameIn: map[int][]timeline.Slot{}, isHeld: map[int]bool{}}
+	for site := range w.decidedBy {
+		w.decidedBy[site] = map[timeline.Slot]anchor.Moves{}
+	}
 	r.noteSent = w.noteSent
 	return w
 }
@@ -49,6 +56,17 @@ func (w *watched) noteSent(picture int, isHeld bool) {
 		w.noteTime(picture, now-time.Duration(w.late)*frameTime)
 	}
 	w.isHeld[picture] = isHeld
+	w.noteDecided()
+}
+
+func (w *watched) noteDecided() {
+	for site, p := range w.at {
+		for n := range p.copies[0] {
+			if _, isDecided := w.decidedBy[site][n]; !isDecided && !w.down[site] {
+				w.decidedBy[site][n] = p.voter.Decision().Moves
+			}
+		}
+	}
 }
 
 // noteTime adds a picture's time by the clock, unless that is so near a segment's edge that no voter can tell.
@@ -73,8 +91,10 @@ func (r *reconnects) hidden(site int) span.Set[timeline.Slot] {
 
 // leaked returns the pictures of the blackout that a site has put outside it, once for each frame that they fill.
 func (w *watched) leaked(site int) (pictures []int) {
-	blackout, hidden := w.cfg.Blackouts[0], w.hidden(site)
+	w.noteDecided()
+	blackout := w.cfg.Blackouts[0]
 	for n, chunks := range w.at[site].copies[0] {
+		hidden := w.decidedBy[site][n].Hidden(blackout, w.cfg).Intersect(w.hidden(site))
 		samples, _ := cmaf.Samples(bytes.Join(chunks[1:], nil), cmaf.Init{TrackID: 1})
 		for _, s := range samples {
 			picture := int(binary.BigEndian.Uint32(s.Data))

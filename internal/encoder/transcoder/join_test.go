@@ -180,6 +180,9 @@ func TestACopiedSenderThatKeepsReconnectingLosesNoPicture(t *testing.T) {
 		r.leave(5, true)
 	}
 	r.send(20 * perSlot)
+	if ahead, padded := r.ahead(0), 8*(perSlot-10)*frameTime; ahead > padded+time.Second/2 {
+		t.Errorf("the channel is %v ahead of the clock, though only %v were padded", ahead, padded)
+	}
 	r.leave(10*perSlot, true)
 	r.send(5 * perSlot)
 	r.expectAll(0, 1, 2)
