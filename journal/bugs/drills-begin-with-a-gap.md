@@ -11,8 +11,9 @@ The watch then found it in the live window. The judge does not rule on it, but c
 **Fix.** The drill reads from its nodes' logs when the last of the source and the encoders began to run. The judge counts the gaps of slots that started before then as `opening_gaps`, and all others as `gaps`.
 So a cluster that begins with a gap though they ran in time still fails the tests that demand none, and opening gaps satisfy no test that demands some. No verdict changes: a gap that was avoidable still is.
 `TestLargeHostsGrowOnAirAndOneDies` goes by the same moment. The test of shards, whose cluster is not a drill's, demands a gap that was listed while they watched.
+`TestAnArchivedChannelIsServedAsBefore` fixed its channel's end before any node ran, so on busy cores all of it could be gaps. It now sets the end once the channel is on air.
 
-**Cost.** None that was measured. The gap itself is right, and is still there.
+**Cost.** That test is longer by its cluster's start. The gap itself is right, and is still there.
 
 **Tests.** `TestAGapOpensAChannelOnlyIfItsSlotStartedUnfed` and `TestAClusterIsFedOnceItsLastEncoderHasBegun`. Of four drills that shared three cores, three had 6 to 24 opening gaps, and none had another. All four were starved later on, and failed for lateness.
 

@@ -18,10 +18,9 @@ import (
 // A recording's URLs keep their bytes when its channel leaves every node's share, and when every member is then lost too.
 func TestAnArchivedChannelIsServedAsBefore(t *testing.T) {
 	t.Parallel()
-	c := operate(t, rig.Start(t, rig.Options{Channels: 2, Size: local.Size{Groups: 2}, Edit: func(next *config.Cluster) {
-		shortMemory(next)
-		next.Channels[1].End = next.Channels[1].SlotFrom(soon())
-	}}))
+	c := operate(t, rig.Start(t, rig.Options{Channels: 2, Size: local.Size{Groups: 2}, Edit: shortMemory}))
+	// Its end is set once it is on air, since on a busy machine its first slots may pass before any encoder runs.
+	c.Change(func(next *config.Cluster) { next.Channels[1].End = next.Channels[1].SlotFrom(soon()) })
 	ch := c.Config.Channels[1]
 	folder, whole := "/live/"+ch.Name+"/", "?start="+ch.Start(ch.First).UTC().Format(time.RFC3339)
 	paths := []string{"master.m3u8", "manifest.mpd" + whole, "audio/media.m3u8", "audio/media.m3u8" + whole, "audio/init.mp4"}
