@@ -71,6 +71,7 @@ type usage struct {
 type host struct {
 	mesh    *link.Mesh
 	writes  chan store.Write
+	votes   *statelog.Log
 	media   *os.File
 	written atomic.Int64
 
@@ -93,7 +94,7 @@ func (c *siteCmd) Run() error {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
-	h := &host{writes: make(chan store.Write, 1), media: media, fetches: map[uint64]store.Fetch{}}
+	h := &host{votes: votes, writes: make(chan store.Write, 1), media: media, fetches: map[uint64]store.Fetch{}}
 	h.mesh = link.New(creds, self.Name, h.receive, logger)
 
 	options, tick := store.Options{Cluster: cluster, Name: self.Name, Env: h, Saved: saved, Boot: rand.Uint64() | 1, Log: logger}, store.TickEvery
@@ -109,7 +110,7 @@ func (c *siteCmd) Run() error {
 	server := &http.Server{Addr: self.Listen, Handler: h.mesh, TLSConfig: creds.ServerTLS(), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, 0)}
 	go func() { must(server.ListenAndServeTLS("", "")) }()
 	h.mesh.Dial(c.Dial)
-	go h.write(votes)
+	go h.write()
 	go h.encode(cluster, c.Site, newInput(c.Seed, c.Dropouts))
 	go func() {
 		for range time.Tick(tick) {
@@ -148,10 +149,10 @@ func (h *host) do(f func(timeline.Instant)) {
 	h.decider.Flush(timeline.Now())
 }
 
-func (h *host) write(votes *statelog.Log) {
+func (h *host) write() {
 	for w := range h.writes {
-		must(votes.Write(w))
-		h.written.Store(votes.Written())
+		must(h.votes.Write(w))
+		h.written.Store(h.votes.Written())
 		h.do(h.decider.Synced)
 	}
 }
@@ -166,6 +167,8 @@ func (h *host) Send(to string, envelope []byte) { h.mesh.Send(to, envelope) }
 func (h *host) Write(w store.Write)             { h.writes <- w }
 func (h *host) Release(map[uint32]bool)         {}
 func (h *host) Stream(store.Stream)             {}
+
+func (h *host) ReadLedger(e store.Excerpt) []byte { return h.votes.Read(e) }
 
 // Fetch costs a round trip and a sync. It leaves out the time that the bytes take.
 func (h *host) Fetch(f store.Fetch) {
