@@ -7,3 +7,5 @@
 **Not tried.** Keeping a booking out of the running core until some minutes before its start. Gateways need only its key.
 
 **Test.** `TestABookingThatIsMonthsAwayCostsItsStoreNoReports` is marked. It shows only the encoder's part.
+
+On small machines the same cost [takes the API away](pushed-bookings-stop-the-api.md): with 13,000 pushed bookings and the whole cluster on three cores, most calls got 503.

@@ -1,4 +1,4 @@
-# A change of a track that an output leaves out starts a Period in its live MPD (a limit)
+# A change of a track that an output leaves out starts a Period in its live MPD (open)
 
 **Found by** the model that fixed [the same in other MPDs](filtered-track-starts-a-period.md). Nothing is rewritten, but dash.js may drop a frame there. An output with a `window` or a `delay` is not affected.
 
@@ -8,6 +8,4 @@
 
 **Reasoned, and not built.** Cutting such an output as an own window is cut needs no bookmark, but starts a Period every five minutes, where this starts one at a change. Reading back to the Period's start has no bound, and would make a live MPD depend on the archives.
 
-**Accepted.** One Period at an operator's change rewrites nothing, and is not worth a stored format.
-
-**Test.** `TestAChangeOfATrackThatAnOutputLeavesOutStartsAPeriodOnlyInItsLiveMPD`
+**Tests.** `TestAChangeOfATrackThatAnOutputLeavesOutStartsNoLivePeriod` is marked. `TestAChangeOfATrackThatAnOutputLeavesOutStartsAPeriodOnlyInItsLiveMPD` shows that other MPDs are spared.

@@ -1,4 +1,4 @@
-# An output's window starts where each packager last heard of a deletion, and its first Period moves
+# A paused or ended channel's window follows each packager's deletions, and its first Period can move (open)
 
 **Found by** a model's recorded upgrade from `c35a30af`, whose archives kept 70 s. Manifests with the same newest segment differed in 57 of 6,661 comparisons. The upgrade had no part in it.
 A second run had 2 in 5,138, after the gate had opened: two MPDs gave one Period the ids 899777064 and 899777068.
@@ -13,8 +13,11 @@ Slots from before version 5 are rendered as before, since `c35a30af` may list th
 
 **Cost.** Such a window gives up each Period 12 s sooner, with 2 s segments. It also follows a shorter retention at once, though archives wait a day. With under six minutes of retention, Periods are cut anew when the gate opens or the retention changes.
 
-**What is left** is a [stated bound](../../docs/promises.md#limits). Deletions overtake the plan's figure while the edge stands still, in a pause or after the channel's end. The window must then shrink with no new outcome, or list what is deleted.
+**What is left.** Deletions overtake the plan's figure while the edge stands still, in a pause or after the channel's end. The window must then shrink with no new outcome, or list what is deleted.
 The first Period then keeps its start if the stores' bookmark shows that nothing has begun one since the last five-minute mark, unless the output splits or has a delay.
+Holding deletions back behind a paused edge has not been tried.
 A run with the fix had 14 differences in 6,585. Three came before the gate opened. The other 11 were on ended channels, and each earlier manifest began with a segment that was over 80 s old at the later one. None was on a running channel.
 
 **Tests.** `TestAWindowThatRetentionCutsIsTheSameAtEveryPackager`, `TestAPausedWindowKeepsItsFirstPeriodAsRetentionOvertakesIt` and `TestAWindowKeepsItsLengthWhileAnythingKeepsItsSegments`.
+
+`TestAPausedSplitWindowKeepsItsPeriodAsRetentionOvertakesIt` is marked.

@@ -37,6 +37,7 @@ type sites struct {
 	down    [outcome.Sites]bool // a site's store is
 
 	isUpgrading    bool // a store of 9b6c3242 is still running
+	hasTiebreaker  bool // the first site breaks ties
 	statesEvidence bool
 	readings       int                               // that a meter makes in a frame's time; by default it barely keeps up with sound
 	answerAsks     func([]wire.Pending, *wire.Reply) // may be nil
@@ -133,6 +134,7 @@ func (all *sites) change(edit func(*config.Feed)) {
 func (all *sites) scene(i int) *anchor.Scene {
 	now := all.now(i)
 	s := &anchor.Scene{Now: now.Mono, Host: now.Wall.Sub(all.cfg.Epoch), Channel: all.cfg, MaxSkew: 2 * time.Minute, Me: outcome.Site(i), Member: true, Token: 1, MayVote: true, Upgraded: true, Accounted: !all.isUpgrading}
+	s.BreaksTie = all.hasTiebreaker && i == 0
 	for other := range outcome.Site(outcome.Sites) {
 		if other != s.Me && !all.cutOff && !all.down[other] {
 			s.Live = s.Live.With(other)
