@@ -59,6 +59,21 @@ func (r *route) over() bool {
 	return min(r.to, ch.cfg.End) < ch.oldestKept()
 }
 
+// isLeftBehind reports whether the channel has moved on from a store that refuses the init segment, as one does that has
+// dropped the channel, and no segment waits for that store.
+func (r *route) isLeftBehind() bool {
+	t := r.track
+	if !r.spurnsInit || r.to > t.channel.current || len(t.late.parcels) > 0 {
+		return false
+	}
+	for from, to := range t.spooled.onlyOnDisk.Ranges() {
+		if from < r.to && r.from < to {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(t.parcels, func(p *parcel) bool { return t.routeAt(p.slot) == r })
+}
+
 // SetInit gives the init segment that a store must have before the track's segments. A store reads each
 // upload under the last init that it got, so a maker whose init changes while older segments are
 // kept also puts each segment's own init at the front of its Body.
@@ -169,7 +184,7 @@ func (t *Track) sendUrgent(now time.Duration) {
 // One that is back may have restarted. It then holds segments until it is sure of their init segment, so that is sent again beside them.
 func (t *Track) sendInit(r *route, now time.Duration) {
 	mayLack := !r.hasInit || r.store.away || r.initAfter != r.store.absences
-	needed := mayLack && t.init != nil && !r.over()
+	needed := mayLack && t.init != nil && !r.over() && !r.isLeftBehind()
 	if !needed || r.sendingInit || now < t.retryAt || !r.store.admitInit(r, now) {
 		return
 	}

@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"lockstep/internal/protocol/wire"
-	"lockstep/test/openbug"
 )
 
 // The channel has moved, and its former store has dropped it sooner than the encoder's keep is over. Then the encoder restarts.
 func TestAFormerStoreIsSentNothingWhileNoSegmentWaitsForIt(t *testing.T) {
-	marked := openbug.Expect(t, "encoder-knocks-at-a-former-store", "has refused")
 	r := newMoveRig(40, map[string]wire.Voters{"new": {Number: 1, Stores: moveAt(10)}})
 	r.uploader.Terms.Keep = 3 * time.Minute
 	refused, send := 0, r.uploader.Send
@@ -28,6 +26,11 @@ func TestAFormerStoreIsSentNothingWhileNoSegmentWaitsForIt(t *testing.T) {
 	r.makeUntil(60)
 	r.expect(t, 50, 60, "new")
 	if refused > 0 {
-		marked.Errorf("the former store has refused %d uploads in 10 s", refused)
+		t.Errorf("the former store has refused %d uploads in 10 s", refused)
 	}
+
+	r.uploader.Send, r.running["old"] = send, r.running["new"]
+	r.channel.Track(0).Put(9, Segment{State: Complete, Body: Chunks{[]byte("segment")}}, r.now)
+	r.makeUntil(62)
+	r.expect(t, 9, 10, "old")
 }
