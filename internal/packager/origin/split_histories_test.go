@@ -143,18 +143,18 @@ func (s *story) checkSplitMPD(folder, query string, from timeline.Slot) (exact i
 		}
 	}
 	for _, start := range s.breaks.starts {
-		want := 1
+		want := 1 + s.rotationsIn(start)
 		if s.dividesBreak(start) {
 			want = max(1, periods[cue.Ticks(start)])
 		}
 		if got := periods[cue.Ticks(start)]; got != want {
-			s.Errorf("the break at %v has %d Periods", start-ch.Segment.Times(ch.First), got)
+			s.Errorf("the break at %v has %d Periods, and not %d", start-ch.Segment.Times(ch.First), got, want)
 		}
 	}
 	return exact
 }
 
-// dividesBreak reports whether the break that starts then has what no one Period can: the end of a track, another key, or a track with no key as it opens.
+// dividesBreak reports whether the break that starts then has what no one Period can: the end of a track, or a track with no key as it opens.
 func (s *story) dividesBreak(start time.Duration) bool {
 	opens := s.ch.SegmentStart(s.ch.Segment.Into(start))
 	for _, row := range s.rows(opens, opens+s.ch.Slots(2)) {
@@ -162,15 +162,30 @@ func (s *story) dividesBreak(start time.Duration) bool {
 			return true
 		}
 	}
-	runsIn := func(n timeline.Slot) bool {
-		return slices.ContainsFunc(cue.Unpack(s.rows(n, n+1)[0].Cues()), func(b cue.Break) bool { return b.Start == start })
-	}
-	for n := s.ch.SegmentOf(opens) + 1; n < s.ch.SegmentOf(s.ch.End) && runsIn(s.ch.Slots(n)); n++ {
-		if s.rotates(&s.ch.Tracks[0], n) || s.rotates(&s.ch.Tracks[1], n) {
-			return true
+	ended := s.rows(s.ch.Tracks[2].Until, s.ch.Tracks[2].Until+1)[0]
+	return slices.ContainsFunc(cue.Unpack(ended.Cues()), func(b cue.Break) bool { return b.Start == start })
+}
+
+// rotationsIn returns how often the break that starts then goes on with media under another key. A slate needs none of its own.
+func (s *story) rotationsIn(start time.Duration) (count int) {
+	var opened *presentation.Record // that of the Period's first slot
+	for n := s.ch.SegmentOf(s.ch.Segment.Into(start)); n < s.ch.SegmentOf(s.ch.End); n++ {
+		rows, from := s.rows(s.ch.Slots(n), s.ch.Slots(n+1)), s.ch.Segment.Times(s.ch.Slots(n))
+		record := s.recordOf(rows[0])
+		runsIntoIt := func(b cue.Break) bool { return b.Start == start && b.Opens < from && (!b.Closed() || b.Closes > from) }
+		if opened == nil || !slices.ContainsFunc(cue.Unpack(rows[0].Cues()), runsIntoIt) {
+			opened = record
+			continue
+		}
+		for track := range 2 {
+			was, is := opened.Key(&s.ch.Tracks[track]), record.Key(&s.ch.Tracks[track])
+			isLost := slices.ContainsFunc(rows, func(row outcome.Row) bool { return row.Tracks[track].IsGap() })
+			if was != nil && is != nil && was.ID != is.ID && !isLost && !record.BlackedOut("split") {
+				opened, count = record, count+1
+			}
 		}
 	}
-	return runsIn(s.ch.Tracks[2].Until)
+	return count
 }
 
 // hasSplice reports whether a break opens or closes in segment n.
