@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -82,6 +83,9 @@ func TestNeitherAnotherEventTrackNorARestartCostsACue(t *testing.T) {
 		{"Streams(scte.cmfm)", "Streams(id3.cmfm)", "Streams(scte.cmfm)"},
 		{"init-scte.cmfm", "init-id3.cmfm", "scte-16.cmfm"},
 		{"1/init.cmfm", "2/init.cmfm", "1/2.cmfm"},
+		{"ads-init.cmfm", "id3-16.cmfm", "ads-16.cmfm"}, // the other sends its own with each segment
+		{"init-scte.cmfm", "chunk-id3-16.cmfm", "chunk-scte-16.cmfm"},
+		{"adsinit.cmfm", "id3init.cmfm", "ads16.cmfm"},
 	} {
 		r := newRig(t, true)
 		r.ch.Offset = timeline.NewRatio(100, 1)
@@ -94,6 +98,23 @@ func TestNeitherAnotherEventTrackNorARestartCostsACue(t *testing.T) {
 		}
 		r.expectSplice(132500*time.Millisecond, 133*time.Second)
 	}
+}
+
+func TestATrackThatRepeatsItsInitSegmentDisplacesNoOther(t *testing.T) {
+	inMilliseconds := bytes.Replace(cmaf.TextInit(cmaf.WebVTT, 1000), []byte("text"), []byte("meta"), 1)
+	r, tracks := newRig(t, true), new(EventTracks)
+	r.ch.Offset = timeline.NewRatio(100, 1)
+	put := func(path string, body []byte) {
+		if err := r.putEventsAt(tracks, path, body); err != nil {
+			t.Fatalf("%s: %v", path, err)
+		}
+	}
+	put("ads/init.cmfm", eventInit)
+	for n := range 2 * maxEventInits {
+		put("id3/"+strconv.Itoa(n)+".cmfm", inMilliseconds)
+	}
+	put("ads/16.cmfm", eventFragment(32, box("emeb"), box("emib", words(0, 0, -1, -24000, 6*48000, 7), scheme, splice)))
+	r.expectSplice(132500*time.Millisecond, 133*time.Second)
 }
 
 func TestABadCueDoesNotEndAnEventStream(t *testing.T) {

@@ -24,8 +24,10 @@ func (n EventName) words() []string {
 	return strings.FieldsFunc(n.Path, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 }
 
+func (n EventName) saysSCTE() bool { return strings.Contains(strings.ToLower(n.Path), "scte") }
+
 // likeness ranks the names that an init segment may have come under. The plan does not name event tracks, and a template gives
-// each upload its own path, such as id3-init.cmfm and id3-12.cmfm. So the folder counts first, then the shared words, and then the run.
+// each upload its own path, such as id3-init.cmfm and id3-12.cmfm. Words count before numbers, since tracks number their segments alike.
 func (n EventName) likeness(other EventName) (rank []int) {
 	count := func(is bool) int {
 		if is {
@@ -33,11 +35,18 @@ func (n EventName) likeness(other EventName) (rank []int) {
 		}
 		return 0
 	}
-	shared, others := 0, other.words()
+	words, numbers, prefix, others := 0, 0, 0, other.words()
 	for _, word := range n.words() {
-		shared += count(slices.Contains(others, word))
+		if isShared := slices.Contains(others, word); strings.ContainsFunc(word, unicode.IsLetter) {
+			words += count(isShared)
+		} else {
+			numbers += count(isShared)
+		}
 	}
-	return []int{count(path.Dir(n.Path) == path.Dir(other.Path)), shared, count(n.Run == other.Run)}
+	for prefix < min(len(n.Path), len(other.Path)) && n.Path[prefix] == other.Path[prefix] {
+		prefix++
+	}
+	return []int{count(n.saysSCTE() == other.saysSCTE()), count(path.Dir(n.Path) == path.Dir(other.Path)), words, numbers, count(n.Run == other.Run), prefix}
 }
 
 // EventTracks has the init segments of a channel's event tracks. An encoder may send timed ID3 beside its SCTE-35,
@@ -92,7 +101,11 @@ func (all *EventTracks) put(host Host, ch *config.Channel, name EventName, segme
 		return nil
 	}
 	others := slices.DeleteFunc(slices.Clone(all.inits), func(in namedInit) bool { return in.name == name })
-	inits := slices.Insert(others[:min(len(others), maxEventInits-1)], 0, namedInit{name, bytes.Clone(segment)})
+	inits := slices.Insert(others, 0, namedInit{name, bytes.Clone(segment)})
+	if len(inits) > maxEventInits {
+		i := leastNeeded(inits)
+		inits = slices.Delete(inits, i, i+1)
+	}
 	var c codec.Coder
 	codeEventInits(&c, &inits)
 	if err := host.KeepPartialUpload(eventsRef(ch), seal(c.Buf)); err != nil {
@@ -100,6 +113,17 @@ func (all *EventTracks) put(host Host, ch *config.Channel, name EventName, segme
 	}
 	all.inits = inits
 	return nil
+}
+
+// leastNeeded returns the position of the oldest that a newer one repeats, or else of the oldest.
+// A track that sends its init segment under each upload's path thus displaces only its own.
+func leastNeeded(inits []namedInit) int {
+	for i, older := range slices.Backward(inits) {
+		if slices.ContainsFunc(inits[:i], func(newer namedInit) bool { return bytes.Equal(newer.segment, older.segment) }) {
+			return i
+		}
+	}
+	return len(inits) - 1
 }
 
 // initFor returns the init segment for an upload that has none of its own, or nil.
