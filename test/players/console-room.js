@@ -196,7 +196,8 @@ async function aPushIsBookedAndItsAddressCopied() {
   await press("Book…");
   await dialog.getByLabel("Made from").selectOption("push");
   await dialog.getByLabel("Wait from the start").check();
-  await fill({ Name: "school", "End if silent for": "20m" });
+  await fill({ Name: "school", "End if silent for": "20 min" });
+  await see("#consequence", "It waits for the venue's push. It ends after 20 min of silence.");
   await confirm("school is booked");
   await see("#schedule", "from a push after");
   await see("#caption", "Starts with its push");

@@ -14,7 +14,7 @@ import (
 // safetyHeaders go with every answer. The page runs only its own files, talks only to the console, cannot turn text into
 // markup, and cannot be framed, scripted or read by another site's page.
 var safetyHeaders = map[string]string{
-	"Content-Security-Policy": "default-src 'self'; media-src blob:; object-src 'none'; base-uri 'none'; form-action 'none'; " +
+	"Content-Security-Policy": "default-src 'self'; img-src 'self' blob:; media-src blob:; object-src 'none'; base-uri 'none'; form-action 'none'; " +
 		"frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'",
 	"Cross-Origin-Opener-Policy":   "same-origin",
 	"Cross-Origin-Resource-Policy": "same-origin",

@@ -3,7 +3,7 @@ import { go } from "./address.js";
 import { awaitVoters, control, getBlackouts, getReport, isRefusal, Refusal, tagOf } from "./api.js";
 import { answer, checkField, choiceField, Shortfall, textField } from "./dialog.js";
 import { sleep } from "./dom.js";
-import { exactLength, now, readSpan, readTime, rfc3339, spell, when } from "./time.js";
+import { exactLength, now, readLength, readSpan, readTime, rfc3339, spell, when } from "./time.js";
 
 /** @typedef {import("./api.js").Channel} Channel @typedef {import("./dialog.js").Question} Question */
 
@@ -74,18 +74,21 @@ export async function book({ sites, has_source: hasSource, key_servers: keyServe
       const [input, backup] = source === "feed" ? ["input", "backup"].map((field) => readAddresses(answer(answers, field), siteNames)) : [];
       if (source === "feed" && !input) throw new Error(`Give the feed's address, or one each for ${siteNames.join(", ")}, with spaces between.`);
       const { from, until, words } = readSpan(answer(answers, "start"), answer(answers, "end"));
+      const awaits = source === "push" && answers.has("awaits");
+      const silence = source === "push" && answer(answers, "silence") ? readLength(answer(answers, "silence")) : undefined;
+      const rules = [awaits && " It waits for the venue's push.", silence && ` It ends after ${exactLength(silence)} of silence.`].filter(Boolean).join("");
       const body = {
         ladder: answer(answers, "ladder"),
         start: from,
         end: until,
         ...(source === "feed" && { feed: { input, backup } }),
-        ...(source === "push" && { feed: { input: "push" }, start_with_push: answers.has("awaits") || undefined, end_after_silence: answer(answers, "silence") || undefined }),
+        ...(source === "push" && { feed: { input: "push" }, start_with_push: awaits || undefined, end_after_silence: silence === undefined ? undefined : `${silence / 1000}s` }),
         ...(source === "external" && { external: true }),
         ...(keys && { protect: { keys } }),
         ...(answers.has("slate") && { slate: true }),
       };
       return {
-        consequence: `${name} runs ${words}. Its name and protection cannot be changed afterwards.`,
+        consequence: `${name} runs ${words}.${rules} Its name and protection cannot be changed afterwards.`,
         async run(key) {
           await control("PUT", ["channels", name], { body, key, isNew: true }).catch((error) => {
             throw isRefusal(error, 412) ? new Refusal(409, `there is already a channel ${name}`) : error;

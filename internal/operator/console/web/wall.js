@@ -1,5 +1,6 @@
 // The wall: a tile for each channel, worst first, and the reasons for those in trouble. The server searches, sorts and pages.
 import { go } from "./address.js";
+import { request } from "./api.js";
 import { byID, element, onKey, reconcile, roam, setText, shortened, words } from "./dom.js";
 
 /** @typedef {import("./api.js").Tile} Tile @typedef {import("./api.js").Wall} Wall */
@@ -94,13 +95,24 @@ function describeMatches({ matches, pages }) {
   return `${pages > 1 ? `Page ${page + 1} of ${pages}. ` : ""}${number}${sought ? " found" : ""}, worst first, with the publish lag in the slowest region.`;
 }
 
-/** A picture that fails to load is hidden, so that an old one is never taken for the present. @param {Element} tile @param {string} path */
-function showThumbnail(tile, path) {
+/**
+ * The picture is fetched here, since an image's own request has no session. One that fails to load is hidden, so that an old one is
+ * never taken for the present.
+ * @param {Element} tile @param {string} path
+ */
+async function showThumbnail(tile, path) {
   const image = tile.querySelector("img");
   if (!path) return image?.remove();
   const shown = image ?? tile.appendChild(element("img", { alt: "" }));
-  shown.onload = shown.onerror = () => (shown.style.visibility = shown.naturalWidth ? "" : "hidden");
-  if (shown.getAttribute("src") !== path) shown.src = path;
+  shown.onload = shown.onerror = () => {
+    shown.style.visibility = shown.naturalWidth ? "" : "hidden";
+    URL.revokeObjectURL(shown.src);
+  };
+  if (shown.dataset.path === path) return;
+  shown.dataset.path = path;
+  const picture = await request(path, {}).then((response) => response.blob()).catch(() => new Blob());
+  if (shown.dataset.path !== path) return;
+  shown.src = URL.createObjectURL(picture);
 }
 
 /** @param {Wall} answer @param {string} selected @param {string} packager has the thumbnails */
@@ -129,7 +141,7 @@ export function showWall(answer, selected, packager) {
     setText(tile.children[1], label(ch));
     setText(tile.children[2], isFew ? marks.join(" · ") : (SHORT_MARKS[marks[0]] ?? ""));
     tile.children[2].className = marks[0] ?? "";
-    showThumbnail(tile, isFew && ch.thumbnail ? `preview/${packager}/${name}/${ch.thumbnail}` : "");
+    void showThumbnail(tile, isFew && ch.thumbnail ? `preview/${packager}/${name}/${ch.thumbnail}` : "");
   });
   keepTabStop();
 }
