@@ -8,26 +8,34 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 |---|---|
 | [backlog-shares-a-live-file](backlog-shares-a-live-file.md) | A backlog's copies stay on disk for as long as the live ones that were written beside them |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
+| [catching-up-outruns-a-blackout](catching-up-outruns-a-blackout.md) | A feed that catches up just as a blackout ends can air its pictures |
+| [channel-that-is-ahead-ends-early](channel-that-is-ahead-ends-early.md) | A channel that is ahead of the clock ends early |
+| [copied-reconnects-add-up](copied-reconnects-add-up.md) | A copied track skips segments after many quick reconnects |
+| [counters-that-restart-make-gaps](counters-that-restart-make-gaps.md) | Continuity counters that restart from other than 0 make gaps |
+| [crash-loses-unwritten-input](crash-loses-unwritten-input.md) | An encoder's crash loses up to two segments of input |
 | [cut-off-store-keeps-an-old-init](cut-off-store-keeps-an-old-init.md) | A run that turns to a store which missed its new init segment is read under the old one |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [drained-old-encoder-blocks-the-upgrade](drained-old-encoder-blocks-the-upgrade.md) | An encoder of 0.4.0 that is drained after the gate opens never finishes |
 | [dying-slot-is-late-beside-a-tiebreaker](dying-slot-is-late-beside-a-tiebreaker.md) | Beside a tiebreaker, the slot in which a site dies is later on narrow links |
 | [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
-| [encoder-knocks-at-a-former-store](encoder-knocks-at-a-former-store.md) | An encoder keeps sending init segments to a former store that answers 404 |
 | [far-bookings-load-the-nodes](far-bookings-load-the-nodes.md) | Bookings that are months away load every node today |
 | [feed-keeps-the-time-from-before-a-correction](feed-keeps-the-time-from-before-a-correction.md) | A feed that is on air keeps its old time after `confirm-time` |
+| [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
+| [frozen-packager-serves-an-old-manifest](frozen-packager-serves-an-old-manifest.md) | A packager whose virtual machine was frozen serves an old manifest |
 | [hdr-match-opens-on-sdr](hdr-match-opens-on-sdr.md) | An HDR match that opens on SDR bars airs and is recorded as SDR |
 | [helm-cannot-enlarge-a-disk](helm-cannot-enlarge-a-disk.md) | A larger `store.disk` makes `helm upgrade` fail |
 | [helm-upgrade-drops-udp-ports](helm-upgrade-drops-udp-ports.md) | A client-side `helm upgrade` drops an encoder's UDP ports |
 | [hlsjs-retries-a-gaps-parts](hlsjs-retries-a-gaps-parts.md) | hls.js stalls on the saved parts of a segment that is a gap |
 | [hung-encoder-stalls-a-window](hung-encoder-stalls-a-window.md) | With one encoder hung and another site down, a short restart of the third encoder stalls live for a window |
+| [kept-input-reaches-no-recording](kept-input-reaches-no-recording.md) | Some kept input reaches no recording |
 | [late-encoders-lose-the-live-window](late-encoders-lose-the-live-window.md) | Stores that start over 3.5 s before their encoders make gaps of the live window's spooled slots |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
 | [long-round-trips-make-gaps](long-round-trips-make-gaps.md) | Round trips of over half a segment make avoidable gaps |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
 | [move-waits-for-a-starved-store](move-waits-for-a-starved-store.md) | While a site is away, a move off a starved store waits for that store |
+| [new-retention-recuts-a-break](new-retention-recuts-a-break.md) | A change of retention cuts a long break's Periods anew |
 | [old-tracks-first-init-expires](old-tracks-first-init-expires.md) | With rotating keys, the `init.mp4` of a track that began under `1de96a6f` expires on air |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
@@ -39,8 +47,12 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [restart-forgets-addresses](restart-forgets-addresses.md) | A node that starts while DNS is down reaches no other node by name |
 | [restarted-encoder-remakes-a-slot](restarted-encoder-remakes-a-slot.md) | An encoder that restarts as the timestamps go back a little can make a slot from other pictures |
 | [return-costs-more-than-a-loss](return-costs-more-than-a-loss.md) | On busy stores, a site's return delays live more than its loss did |
+| [rival-takes-over-in-a-pause](rival-takes-over-in-a-pause.md) | A second sender can take an SRT feed over when both have paused |
 | [routes-return-to-short-stalls](routes-return-to-short-stalls.md) | Routes return to a store whose stalls are short |
+| [same-label-is-taken-for-a-move](same-label-is-taken-for-a-move.md) | A stream that is added with a track's label takes its place if that leaves within 10 s |
+| [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A sender that comes back to a cut-off site stays there, off air |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
+| [short-vendor-sei-stops-hevc](short-vendor-sei-stops-hevc.md) | An HEVC feed with a short SEI message of its own does not air |
 | [short-window-waits-for-unmade-slots](short-window-waits-for-unmade-slots.md) | After a pause in which the feed jumped, live waits for a whole window to be encoded |
 | [shrunken-disks-stay-full](shrunken-disks-stay-full.md) | Disks that have shrunk to under six spans can stay full |
 | [sick-store-is-left-late](sick-store-is-left-late.md) | While a site is away, a store with a slow disk can keep its channels for over 30 s |
@@ -53,8 +65,11 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [splice-in-another-encoders-part](splice-in-another-encoders-part.md) | With parts, an MPD cuts late if the splice's part is another encoder's |
 | [splice-shares-a-segment](splice-shares-a-segment.md) | In HLS, the pictures after a splice share a segment with the next slot |
 | [starved-store-is-late-until-left](starved-store-is-late-until-left.md) | While a site is away, a store that is suddenly starved makes its channels late until they leave |
+| [stream-keys-are-in-every-archive](stream-keys-are-in-every-archive.md) | Stream keys are in every archive, in the clear |
 | [track-of-another-anchor-is-a-gap](track-of-another-anchor-is-a-gap.md) | A track is a gap though a site has it under an older anchor |
+| [unrelated-feeds-air-from-one-site](unrelated-feeds-air-from-one-site.md) | Beside a tiebreaker, feeds with unrelated timestamps air from one site only |
 | [votes-queue-on-lossy-links](votes-queue-on-lossy-links.md) | Votes queue on a link that loses packets |
+| [window-follows-deletions-heard](window-follows-deletions-heard.md) | A paused or ended channel's window follows each packager's deletions, and its first Period can move |
 
 ## Limits
 
@@ -68,7 +83,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [dashjs-sticks-in-a-gap](dashjs-sticks-in-a-gap.md) | dash.js may never start if it joins in a gap |
 | [dead-pinned-input-stays](dead-pinned-input-stays.md) | A pinned input stays on air when it dies |
 | [early-lone-sources-gaps-are-late](early-lone-sources-gaps-are-late.md) | If an early source is fed at one site and stops, its gaps are listed late by its lead |
-| [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [first-cue-lost-in-a-drop-out](first-cue-lost-in-a-drop-out.md) | A cue that the active input loses at every site is lost, though the backup has it |
 | [forgotten-change-leaves-no-trace](forgotten-change-leaves-no-trace.md) | A confirmed change is lost if every node and archive that can be heard has forgotten it |
 | [guessed-hold-stalls-live](guessed-hold-stalls-live.md) | A recovery that does not know the source's time keeps live off for `max_source_skew` |
@@ -84,7 +98,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [older-cue-names-no-input](older-cue-names-no-input.md) | A cue that passed through a node of `1de96a6f` airs whichever input is on air |
 | [opening-slot-lacks-sound](opening-slot-lacks-sound.md) | A slot has no sound if the feed's sound begins just as it does |
 | [paced-old-segments-set-the-time-back](paced-old-segments-set-the-time-back.md) | Old segments that come at the pace of real time set a silent channel's time back |
-| [same-label-is-taken-for-a-move](same-label-is-taken-for-a-move.md) | A stream that is added with a track's label takes its place when that leaves |
 | [shaka-skips-after-a-late-gap](shaka-skips-after-a-late-gap.md) | In HLS, Shaka sometimes skips one slot more than a gap that is listed at its deadline |
 | [shaka-skips-past-a-gap](shaka-skips-past-a-gap.md) | With its default settings, Shaka sometimes skips more than a gap in HLS |
 | [shaka-stays-further-behind](shaka-stays-further-behind.md) | With its defaults, Shaka never makes up a slow start in low-latency HLS |
@@ -233,10 +246,10 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [console-ends-two-blackouts](console-ends-two-blackouts.md) | Ending one blackout in the console also lifted another on the same outputs |
 | [console-overwrites-a-colleague](console-overwrites-a-colleague.md) | The console's actions overwrote a colleague's change |
 | [console-reports-what-was-asked](console-reports-what-was-asked.md) | The console reported what was asked for, and not what happened |
+| [console-thumbnails-and-silence](console-thumbnails-and-silence.md) | The console showed no thumbnails once signed in, and its form left out a push's rules |
 | [console-waits-for-a-hung-node](console-waits-for-a-hung-node.md) | The console's actions waited for nodes that it already showed as down |
 | [control-commands-mislead](control-commands-mislead.md) | A new channel made a store degraded, and some commands misled or stalled on the control log |
 | [copied-archive-skips-old-place](copied-archive-skips-old-place.md) | An archive that was copied before its move never got what was recorded in between |
-| [copied-reconnects-add-up](copied-reconnects-add-up.md) | A copied track skipped a segment after a few reconnects |
 | [copied-track-loses-its-last-segment](copied-track-loses-its-last-segment.md) | A copied track lost the segment in which its sender left |
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' low watermarks were not read, and could be freed unarchived |
 | [copies-wait-for-a-distant-mark](copies-wait-for-a-distant-mark.md) | After a long backlog, a store kept expired copies until a much later slot had expired too |
@@ -315,6 +328,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [edited-file-hides-an-unheard-extension](edited-file-hides-an-unheard-extension.md) | `apply` called an unconfirmed extension done if the file changed something else too |
 | [empty-store-drops-hosts-own-file](empty-store-drops-hosts-own-file.md) | A store that started empty dropped its host's own folder and addresses |
 | [emsg-cancel-in-the-same-segment](emsg-cancel-in-the-same-segment.md) | A cancel in the same segment as its cue was ignored |
+| [encoder-knocks-at-a-former-store](encoder-knocks-at-a-former-store.md) | An encoder kept sending init segments to a former store that answered 404 |
 | [encoder-restart-loses-its-backlog](encoder-restart-loses-its-backlog.md) | An encoder that restarted while its store was down lost the segments that it held |
 | [encoder-starts-without-mended-channels](encoder-starts-without-mended-channels.md) | An encoder that started with no quorum could lack the channels that mending had given it |
 | [end-note-not-verified](end-note-not-verified.md) | `archive verify` and `repair` pass a missing or damaged `end.txt` |
@@ -328,6 +342,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [ended-playlist-lists-expired](ended-playlist-lists-expired.md) | An ended channel's live manifests listed expired segments for ever |
 | [ended-track-answers-404](ended-track-answers-404.md) | An ended track's live playlist turned 404, and Shaka stalled |
 | [event-loses-its-opening-burst](event-loses-its-opening-burst.md) | An event lost the first seconds of a push from a live source |
+| [event-track-takes-anothers-init](event-track-takes-anothers-init.md) | SCTE-35 was still read with another event track's init segment |
 | [events-wait-for-stores-that-never-ran](events-wait-for-stores-that-never-ran.md) | After `grow`, events did not start, and others lost their first seconds |
 | [exhausted-disks-give-up-a-loan](exhausted-disks-give-up-a-loan.md) | When all three disks were wholly full, a slot that one store lent could become a gap |
 | [expired-channel-fails-new-archive](expired-channel-fails-new-archive.md) | A new archive failed for ever on a channel that had expired everywhere |
@@ -412,6 +427,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [forgetful-stores-take-wrong-file](forgetful-stores-take-wrong-file.md) | After stores lost their disks, nodes could end up on an old cluster file |
 | [fork-loses-a-recording](fork-loses-a-recording.md) | A channel that only a fork had was named nowhere, and its recording could never be served again |
 | [format-changes-in-mid-segment](format-changes-in-mid-segment.md) | With parts, a rolling change of format listed a segment of which half decoded |
+| [former-store-drops-late-copies](former-store-drops-late-copies.md) | A store that had lost a channel answered 200 to late copies, and dropped them |
 | [freed-on-a-stale-report](freed-on-a-stale-report.md) | Stores freed media on the last report of a region that had fallen silent, or that refused its media |
 | [full-archive-cannot-delete](full-archive-cannot-delete.md) | An archive that had run out of inodes could never delete again |
 | [full-archive-deletes-by-stale-file](full-archive-deletes-by-stale-file.md) | On a full disk, `archive confirm --retention` deleted by a stale cluster file |
@@ -828,7 +844,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [rewinds-refused-after-a-pause](rewinds-refused-after-a-pause.md) | When a backlog had crossed, some of its listed segments answered 503, "too many requests" |
 | [rewinds-wait-for-dead-stores](rewinds-wait-for-dead-stores.md) | With a site or every store down, rewinds took 7.5 s or got 503, though the archive had them |
 | [ring-overtakes-a-live-answer](ring-overtakes-a-live-answer.md) | A store broke off a large copy that was near the end of its ring |
-| [rival-takes-over-in-a-pause](rival-takes-over-in-a-pause.md) | A second sender took a UDP port over when both had paused |
 | [room-in-wrong-block-size](room-in-wrong-block-size.md) | Free room was counted in the wrong block size, and dials piled up on a paused store |
 | [rotating-clear-key-names-a-packager](rotating-clear-key-names-a-packager.md) | With no region `url`, an MPD whose built-in keys rotate names a packager's own address |
 | [route-waits-for-an-abstainer](route-waits-for-an-abstainer.md) | A route waited for a receiver that had said that it abstains |
@@ -861,7 +876,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [segments-after-part-takeover](segments-after-part-takeover.md) | After another site filled in one part, later segments and clips did not decode |
 | [segments-beside-a-break-are-lost](segments-beside-a-break-are-lost.md) | The segments beside a long hole, a dead uplink or the end of two uplinks were lost or silent |
 | [sender-exhausts-a-gateways-memory](sender-exhausts-a-gateways-memory.md) | One sender could exhaust an encoder's memory |
-| [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A push stayed at a site that was cut off from the others |
 | [shared-units-make-a-false-hole](shared-units-make-a-false-hole.md) | A shorter reorder delay was taken for a loss if pictures shared PES packets |
 | [short-copy-gives-slot-up](short-copy-gives-slot-up.md) | A slot became a gap at once after short copies, though a complete one followed inside the deadline |
 | [short-copy-gives-up-backlog](short-copy-gives-up-backlog.md) | A short copy in an encoder's backlog turned the whole ones behind it into gaps |
@@ -1042,7 +1056,6 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [wait-for-the-disk-blamed-on-encoder](wait-for-the-disk-blamed-on-encoder.md) | An upload that waited for a hung disk was refused as stalled |
 | [waiting-chunks-mixed-or-lost](waiting-chunks-mixed-or-lost.md) | Waiting for a second version of a chunk mixed two encoders' frames, and lost slots that had been whole |
 | [wall-step-drops-waiting-frames](wall-step-drops-waiting-frames.md) | Frames that waited in the socket while the wall clock stepped were dropped at every site |
-| [window-follows-deletions-heard](window-follows-deletions-heard.md) | An output's window starts where each packager last heard of a deletion, and its first Period moves |
 | [window-offers-a-takedown](window-offers-a-takedown.md) | An output's own window went on offering segments that were taken down |
 | [windows-far-end-given-up](windows-far-end-given-up.md) | After an outage of all stores, a slot just behind the window can be given up while its only site restarts |
 | [winner-marks-a-needless-pause](winner-marks-a-needless-pause.md) | A store that had just started, and had the best copy, began a needless DASH Period |
