@@ -4,6 +4,7 @@ import (
 	"lockstep/internal/base/span"
 	"lockstep/internal/store/evidence"
 	"lockstep/internal/store/policy"
+	"lockstep/internal/store/slots"
 	"lockstep/internal/store/supply"
 )
 
@@ -11,7 +12,7 @@ import (
 func (ch *Channel) Deliveries(spells []evidence.Spell) (all supply.Record) {
 	for _, t := range ch.Tracks {
 		if !t.IsText() {
-			all = all.With(ch.supply.Of(t).Record())
+			all = all.With(ch.withoutGaps(t, ch.supply.Of(t).Record()))
 		}
 	}
 	for _, s := range spells {
@@ -20,4 +21,16 @@ func (ch *Channel) Deliveries(spells []evidence.Spell) (all supply.Record) {
 		}
 	}
 	return all.From(ch.SlotAt(ch.Now() - policy.RecordSpan))
+}
+
+// withoutGaps leaves out the slots for which no other site made up. Their records need not show that they lacked those too:
+// a store that has restarted has forgotten it, and one of an earlier release keeps none.
+func (ch *Channel) withoutGaps(t *slots.Track, r supply.Record) supply.Record {
+	if len(r.Flawed) == 0 || int(t.Index) >= len(ch.gaps) {
+		return r
+	}
+	for _, run := range ch.gaps[t.Index] {
+		r.Flawed = r.Flawed.Minus(span.Range(run.From, run.To))
+	}
+	return r
 }
