@@ -67,6 +67,21 @@ func TestThePlanGoesBackToABookingThatStoresAiredBeforeTheyHeardOfItsChange(t *t
 	}
 }
 
+func TestABookingThatAiredAsBookedKeepsItsPicture(t *testing.T) {
+	c := newCluster(t, planText(1, ""))
+	c.book("match", `"slate_picture": `+pictureOf("x"))
+	booked := c.shareOf("a-store-0").Cluster(&config.Cluster{}).Channel("match").Fingerprint()
+	c.admin().expect(200, "PATCH /v1/channels/match", `{"start": `+c.in(70*time.Minute)+`}`)
+	c.members[0].AskEnds = func(context.Context, string, []string) map[string]voterset.Ending {
+		return map[string]voterset.Ending{"match": {Aired: booked}}
+	}
+	c.wait(61 * time.Minute)
+	if names, _, err := c.members[0].NoteAired(c.Context(), nil); len(names) != 1 || err != nil {
+		t.Fatalf("it takes back %v: %v", names, err)
+	}
+	c.expectKeys("match", `{"slate_picture": `+pictureOf("x")+`}`)
+}
+
 func TestABookingCanDropAChangeThatAddsATrack(t *testing.T) {
 	c := newCluster(t, planText(1, ""))
 	admin, audio := c.admin(), `{"name": "audio", "kind": "audio", "bitrate": "32k"}`

@@ -82,7 +82,7 @@ func (d *Draft) BackToAired(name, store string, fingerprint uint64) *state.Chang
 	return nil
 }
 
-// goBack takes an edit of the booking that aired. It keeps the record's end, holds, blackouts and retention, where they fit.
+// goBack takes an edit of the booking that aired. It keeps the record's end, holds, blackouts, retention and picture, where they fit.
 func (d *Draft) goBack(record *state.Channel, e *edit) {
 	nodes, _ := d.nodes() // earlierBookings has checked it
 	try := func(key string, value any) {
@@ -102,7 +102,7 @@ func (d *Draft) goBack(record *state.Channel, e *edit) {
 	if isAhead(e.record.End) && isAhead(record.End) && !d.startsAfter(record.Name, e.was) {
 		try("end", later["end"])
 	}
-	for _, key := range []string{"holds", "blackouts", "archive_retention"} {
+	for _, key := range []string{"holds", "blackouts", "archive_retention", pictureKey} {
 		if later[key] != nil {
 			try(key, later[key])
 		}
