@@ -233,3 +233,13 @@ func TestFilesGoWhenTheyExpireOrAnotherChannelOfTheirFeedIsTakenDown(t *testing.
 	r.Erase(map[string]wire.Unwanted{"match-1": u})
 	r.expect(3, 4, 7)
 }
+
+// A channel that is ahead of the clock puts its input in later slots than those of the time at which it came.
+func TestAFileThatCameDuringAHoldOutlastsItsSlots(t *testing.T) {
+	r := newRig(t)
+	r.save(1, 6)
+	held := span.Range(labelOf(3).Began.UnixMilli()+1, labelOf(4).Began.UnixMilli()+1)
+	u := wire.Unwanted{Fingerprint: 7, Expired: span.Range[int64](0, 100), ExpiredTimes: span.Range[int64](0, 2e12).Minus(held)}
+	r.Erase(map[string]wire.Unwanted{"match-1": u})
+	r.expect(3, 4)
+}

@@ -2,6 +2,7 @@ package tape
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"lockstep/internal/base/span"
@@ -32,8 +33,9 @@ func (t *Tape) Erase(unwanted map[string]wire.Unwanted) {
 
 // isUnwanted goes by slots where it can, since the encoder's clock may have been wrong.
 func (l *Label) isUnwanted(u wire.Unwanted) bool {
-	isOld := span.Range(l.Began.UnixMilli(), max(l.Began.UnixMilli(), l.Ended.UnixMilli())+1).Within(u.ExpiredTimes)
-	hasExpired := span.Range(l.From, l.To).Within(u.Expired)
+	came := span.Range(l.Began.UnixMilli(), max(l.Began.UnixMilli(), l.Ended.UnixMilli())+1)
+	isOld := came.Within(u.ExpiredTimes)
+	hasExpired := span.Range(l.From, l.To).Within(u.Expired) && !isHeld(came, u.ExpiredTimes)
 	switch {
 	case l.Fingerprint != u.Fingerprint:
 		return isOld
@@ -41,4 +43,11 @@ func (l *Label) isUnwanted(u wire.Unwanted) bool {
 		return isOld && hasExpired
 	}
 	return hasExpired || u.TakenDown.Overlaps(l.From, l.To)
+}
+
+// isHeld reports whether some of a time has not expired though a later one has, which only a hold brings about.
+// A piece that came then is kept whatever its slots, since its channel may have been ahead of the clock.
+func isHeld(times, expired span.Set[int64]) bool {
+	kept := times.Minus(expired)
+	return len(kept) > 0 && expired.Overlaps(kept[0], math.MaxInt64)
 }
