@@ -132,6 +132,14 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 	}
 }
 
+func TestALateOfferOfVersion5IsStillRead(t *testing.T) {
+	envelope, _ := hex.DecodeString("043a01020000000000000003040500000000000000060708000000000000000980a8d6b90780897a0100000000000000000000000000000000000404525b11000000000000002200000000000000010eac02c50000000000000000000000000000000200000000000000000000000000000000000000df021100000000000000000000000000000000000000020100000100046e6577730101")
+	want := &LateOffer{LateCopy: LateCopy{Track: 1, Slot: 7, Value: media, Maker: 2, Flawed: true}, Unjudged: true, Channel: "news", Init: []byte{1}}
+	if _, items, err := Open(envelope); err != nil || !reflect.DeepEqual(items, []Item{{topic, want}}) {
+		t.Errorf("it is read as %+v, %v", items, err)
+	}
+}
+
 func TestARetiredKindIsSkipped(t *testing.T) {
 	founders, _ := hex.DecodeString("103111000000000000002200000000000000010000000000000000000000000000000300000000000000010200000000000000")
 	_, items, err := Open(Seal(header, Append(founders, topic, &Subscribe{})))
