@@ -125,6 +125,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [added-group-with-a-channel-needs-recover](added-group-with-a-channel-needs-recover.md) | A group that had a channel before its stores first started needed `recover` |
 | [added-region-keeps-a-hole-at-its-start](added-region-keeps-a-hole-at-its-start.md) | An added region that keeps longer can be left with a lasting hole at its start |
 | [added-store-unhealthy](added-store-unhealthy.md) | A store that was added after a channel had ended failed `/healthz` for ever |
+| [aired-booking-loses-its-picture](aired-booking-loses-its-picture.md) | A booking that aired as booked lost its slate picture |
 | [ambiguous-request-body](ambiguous-request-body.md) | The viewers' port answered 200 to a request whose body had two lengths |
 | [anchors-of-quick-jumps-overlap](anchors-of-quick-jumps-overlap.md) | After jumps that come quicker than their anchors, two sites can make one slot of different pictures |
 | [another-encoding-alarms-for-ever](another-encoding-alarms-for-ever.md) | A site that was fed another encoding of the programme was reported as bad input for ever |
@@ -190,6 +191,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [caches-keep-stale-manifests](caches-keep-stale-manifests.md) | CDNs could keep a stale manifest, and the shipped nginx file lost to Debian's default site |
 | [called-off-break-airs-at-kick-off](called-off-break-airs-at-kick-off.md) | With a late source, a break that was called off around kick-off aired |
 | [called-off-stores-strand-a-booking](called-off-stores-strand-a-booking.md) | Calling off new stores at two sites stranded the matches that were booked on them |
+| [can-stop-blames-the-source](can-stop-blames-the-source.md) | In an upgrade, `--can-stop` refused the last old site because of the source's own drop-outs |
 | [can-stop-ignores-a-dead-heir](can-stop-ignores-a-dead-heir.md) | `--can-stop` allows a second site to stop if an ended match is only at the stores that took it over |
 | [can-stop-ignores-a-narrow-link](can-stop-ignores-a-narrow-link.md) | `--can-stop` approved a stop after which one link could not carry the media |
 | [can-stop-ignores-ended-channels](can-stop-ignores-ended-channels.md) | `status --can-stop` let a second site stop while it had an ended channel's only copies |
@@ -948,6 +950,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [stalled-stream-loses-its-slot](stalled-stream-loses-its-slot.md) | An outside encoder's stream that stalled for four segments lost the slot that it was in |
 | [stalled-synthetic-encoders-cut-short](stalled-synthetic-encoders-cut-short.md) | In the simulator, synthetic encoders that stalled together while their clocks were slewed closed one slot short |
 | [stand-in-holds-up-live](stand-in-holds-up-live.md) | While an old store stood in and a site was down, a short drop-out froze live for 20 s |
+| [stand-in-test-meets-a-second-slow-disk](stand-in-test-meets-a-second-slow-disk.md) | The test of a member with a slow disk failed when the machine's own disk was slow |
 | [stand-in-waits-for-moved-encoder](stand-in-waits-for-moved-encoder.md) | A stand-in waited for an encoder that had turned to the new store |
 | [starting-packager-refuses-saved-segments](starting-packager-refuses-saved-segments.md) | A packager that had just started refused segments that two sites held |
 | [starved-ffmpeg-loses-its-backlog](starved-ffmpeg-loses-its-backlog.md) | An ffmpeg that fell 15 s behind was ended, and the slots that it owed were lost |

@@ -31,7 +31,7 @@ func (c *cluster) call(user, store, method, path, body string) (status int, answ
 func TestAMemberWithASlowDiskAnswersByAStandIn(t *testing.T) {
 	for role, leads := range map[string]bool{"the leader": true, "a follower": false} {
 		t.Run(role, func(t *testing.T) {
-			c := start(t)
+			c := startInMemory(t)
 			var slow string
 			await(t, "a member is "+role, func() bool {
 				i := slices.IndexFunc(stores, func(name string) bool {

@@ -46,7 +46,17 @@ type cluster struct {
 func start(t *testing.T) *cluster { return startFrom(t, file) }
 
 // startFrom takes a text like file.
-func startFrom(t *testing.T, text string) *cluster {
+func startFrom(t *testing.T, text string) *cluster { return startIn(t, t.TempDir(), text) }
+
+// startInMemory is for a test that says which disks are slow. The machine's own may be, under other tests.
+func startInMemory(t *testing.T) *cluster {
+	dir, err := os.MkdirTemp("/dev/shm", "lockstep-test-")
+	must(t, err)
+	t.Cleanup(func() { must(t, os.RemoveAll(dir)) })
+	return startIn(t, dir, file)
+}
+
+func startIn(t *testing.T, dir, text string) *cluster {
 	t.Parallel()
 	port, reservation, err := local.ReservePorts()
 	must(t, err)
@@ -54,7 +64,7 @@ func startFrom(t *testing.T, text string) *cluster {
 	for i := range strings.Count(text, "%s") {
 		addresses = append(addresses, fmt.Sprint("127.0.0.1:", port+1+i))
 	}
-	c := &cluster{t: t, dir: t.TempDir(), first: fmt.Sprintf(text, addresses...), stops: map[string]func(){}}
+	c := &cluster{t: t, dir: dir, first: fmt.Sprintf(text, addresses...), stops: map[string]func(){}}
 	c.known, err = config.Parse([]byte(c.first), c.dir)
 	must(t, err)
 	must(t, pki.Issue(c.known.Credentials, c.known))
