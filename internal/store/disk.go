@@ -115,6 +115,14 @@ func (ch *channel) noteUnknown(from, to timeline.Slot) {
 	}
 }
 
+// hearOldGaps takes what a peer knows of the slots that its low watermark has passed, and how far it does not know them.
+func (t *track) hearOldGaps(m *wire.OldGaps) {
+	t.NoteOldGaps(m.Slots)
+	if ch := t.ch; ch.Cfg != nil && ch.s.gate.Writes(outcome.Accounted) {
+		t.NoteUnknown(ch.LowWatermark.Below, m.UnknownBelow)
+	}
+}
+
 // hearLowWatermark takes a peer's. Each copy that it passes takes memory again, as a late copy or until the archives have vouched
 // for its slot. So channels with a folded backlog take turns. The peer says it again whenever it is asked about those slots.
 func (ch *channel) hearLowWatermark(mark outcome.Bookmark) {

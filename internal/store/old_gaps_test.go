@@ -200,3 +200,30 @@ func TestAStoreThatNeverHadAnArchivedSlotsOutcomeTakesItsLateCopy(t *testing.T) 
 		t.Error("the copy is dropped")
 	}
 }
+
+// So it is with a store that gained the channel while c was away.
+func TestAPeerThatNeverKnewTheGapsCostsNoCopyOfThem(t *testing.T) {
+	r := afterOneSlot(t)
+	r.replan(func(c *config.Cluster) {
+		c.Regions, c.Retention = append(c.Regions, config.Region{Name: "south"}), 30*time.Second
+	})
+	r.cutLinks([2]string{"a", "b"}, [2]string{"a", "c"}, [2]string{"b", "c"})
+	r.deliver(101, "", "", "only c's")
+	b, c := r.hosts[1], r.hosts[2]
+	for range 120 { // b alone hears of the archives
+		r.feed(time.Second)
+		below := max(r.ch.SlotAt(r.now.Wall)/10*10-10, 100)
+		b.news().hearRegion("north", archivedTo(below, 1))
+		b.news().hearRegion("south", archivedTo(below, 2))
+	}
+	r.cut = nil
+	r.cutLinks([2]string{"a", "b"}, [2]string{"a", "c"})
+	r.feed(10 * time.Second)
+	if below := c.news().LowWatermark.Below; below <= 105 {
+		t.Fatalf("the low watermark is %d", below)
+	}
+	c.expectCustody(105, wire.Lacked)
+	if !c.expectLate(101, "only c's").Unsure {
+		t.Error("it says that the slot is a gap")
+	}
+}

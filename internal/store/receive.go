@@ -184,7 +184,7 @@ func (ch *channel) hearFact(message wire.Message) {
 	switch m := message.(type) {
 	case *wire.OldGaps:
 		if t := ch.track(m.Track); t != nil {
-			t.NoteOldGaps(m.Slots)
+			t.hearOldGaps(m)
 		}
 	case *wire.LowWatermark:
 		ch.hearLowWatermark(m.Bookmark)

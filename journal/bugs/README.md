@@ -453,6 +453,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [half-a-cluster-file](half-a-cluster-file.md) | Nodes took half a cluster file, and then refused the whole |
 | [held-back-uploads-given-up](held-back-uploads-given-up.md) | An encoder with the habit of not resending dropped segments that it held back for a busy store |
 | [held-gaps-lack-init](held-gaps-lack-init.md) | A new archive did not copy the init segment that a hold of only gaps names |
+| [held-input-is-erased](held-input-is-erased.md) | Input that came during a hold was erased, if its channel was ahead of the clock |
 | [held-match-called-starting](held-match-called-starting.md) | `status` called a match "starting" while a recovery's hold kept it off air |
 | [held-range-after-rebuild](held-range-after-rebuild.md) | After a rebuild, the held part of an ended channel whose last window had expired answered 503 |
 | [held-slot-of-two-inputs-loses-a-track](held-slot-of-two-inputs-loses-a-track.md) | After `recover` with a site down, a slot that two sites made from different inputs can lose a track |
@@ -631,6 +632,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [new-store-skips-notice](new-store-skips-notice.md) | A store that had not seen the earlier cluster files did not wait for a region's notice |
 | [new-store-starts-a-period](new-store-starts-a-period.md) | A channel's change of store started a needless Period |
 | [new-track-cannot-trail](new-track-cannot-trail.md) | A track that a change of ladder started lost its first slot if it trailed |
+| [new-voter-hides-old-gaps](new-voter-hides-old-gaps.md) | A new voter's low watermark made a returning site drop its only copies |
 | [next-break-lost](next-break-lost.md) | One frame of overlap between two breaks lost the second |
 | [next-weeks-booking-blanks-a-copied-match](next-weeks-booking-blanks-a-copied-match.md) | Next week's booking with the same key made tonight's copied match all gaps |
 | [nginx-delays-cut-parts](nginx-delays-cut-parts.md) | The shipped nginx file delays the parts after a splice |

@@ -12,10 +12,15 @@ import (
 type OldGaps struct {
 	Track uint8
 	Slots span.Set[timeline.Slot]
+	// UnknownBelow, unless it is 0, says that any slot before it may have been a gap too. It needs outcome.Accounted.
+	UnknownBelow timeline.Slot
 }
 
 func (*OldGaps) kind() kind { return 81 }
 func (m *OldGaps) code(c *codec.Coder) {
 	codec.Uint(c, &m.Track)
 	fields.Slots(c, &m.Slots)
+	if m.UnknownBelow != 0 || c.Reading() && c.More() {
+		codec.Int(c, &m.UnknownBelow)
+	}
 }

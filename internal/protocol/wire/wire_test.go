@@ -103,6 +103,7 @@ var samples = []Message{
 	&Recalled{Signals{All: []cue.Signal{{Section: "\xfc", At: 9, Sent: 5}}}},
 	&LateOffer{LateCopy: LateCopy{Track: 1, Slot: 7, Value: media, Maker: 2, Flawed: true}, Unjudged: true, Channel: "news", Init: []byte{1}},
 	&LateOffer{LateCopy: LateCopy{Slot: 7, Value: media}, Init: []byte{}, Lost: true, Upload: LateUpload{Behind: 9, Segment: 2, Parts: 1}},
+	&OldGaps{Track: 2, Slots: []int64{30, 60}, UnknownBelow: 25},
 }
 
 var someBlackouts = Blackouts{Edition: 5, All: []config.Blackout{{From: 7, To: 9, Outputs: []string{"abroad"}}}}

@@ -57,11 +57,11 @@ func (t *Track) GapsWithin(from, to timeline.Slot) span.Set[timeline.Slot] {
 // OldGaps returns those that the track remembers, but for any that are taken down.
 func (t *Track) OldGaps() span.Set[timeline.Slot] { return t.oldGaps.Minus(t.Channel.TakenDown) }
 
-// NoteUnknown is told of the slots [from, to) before the low watermark passes them on the archives' word, which does not say which were gaps.
-// The store may never have had their outcomes, as when they were another store's. It needs outcome.Accounted.
+// NoteUnknown is told of the slots [from, to) before the low watermark passes them on a word that does not say which were gaps: the archives',
+// or that of a peer which never knew. The store may not have had their outcomes, as when they were another store's. It needs outcome.Accounted.
 func (t *Track) NoteUnknown(from, to timeline.Slot) {
 	cfg := t.Channel.Cfg
-	if t.LacksOutcome(max(from, cfg.First), min(to, cfg.End)) {
+	if to > t.unknownBelow && t.LacksOutcome(max(from, cfg.First), min(to, cfg.End)) {
 		t.unknownBelow = to
 		t.Channel.Commits.Records = t.appendOldGaps(t.Channel.Commits.Records)
 	}
@@ -78,8 +78,8 @@ func (t *Track) GapsKnownFrom() timeline.Slot {
 // TellOldGaps must come before any message that gives a store the low watermark.
 func (ch *Channel) TellOldGaps(p *health.Peer) {
 	for _, t := range ch.Tracks {
-		if len(t.oldGaps) > 0 && p != nil && p.IsStore {
-			ch.Tell(p, &wire.OldGaps{Track: t.Index, Slots: t.oldGaps})
+		if t.hasOldGaps() && p != nil && p.IsStore {
+			ch.Tell(p, &wire.OldGaps{Track: t.Index, Slots: t.oldGaps, UnknownBelow: t.unknownBelow})
 		}
 	}
 }
@@ -97,8 +97,11 @@ func (ch *Channel) FirstUndecidedCopy(from, to timeline.Slot) timeline.Slot {
 	return to
 }
 
+// hasOldGaps reports whether any slot that the low watermark has passed was a gap, or may have been.
+func (t *Track) hasOldGaps() bool { return len(t.oldGaps) > 0 || t.unknownBelow != 0 }
+
 func (t *Track) appendOldGaps(b []byte) []byte {
-	if len(t.oldGaps) == 0 && t.unknownBelow == 0 {
+	if !t.hasOldGaps() {
 		return b
 	}
 	return t.AppendRecord(b, OldGapsRecord, t.codeOldGaps)
