@@ -615,6 +615,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [moved-track-marked-unfed](moved-track-marked-unfed.md) | After a move, gaps of a track that had had media were listed as H.264 and stereo |
 | [mpd-without-a-place-to-play](mpd-without-a-place-to-play.md) | The MPDs of delayed outputs and of short windows did not list the place to play |
 | [nearly-full-pair-stalls-at-a-gap](nearly-full-pair-stalls-at-a-gap.md) | Two sites that were publishing on time stalled at their first gap, if one disk was nearly full |
+| [needless-copy-waits-for-a-verdict](needless-copy-waits-for-a-verdict.md) | A second copy of a published slot waited five minutes for a verdict that nobody had kept |
 | [new-archive-lists-deleted](new-archive-lists-deleted.md) | A region with a new archive listed an ended channel's deleted recordings |
 | [new-archive-misses-what-had-expired](new-archive-misses-what-had-expired.md) | After a longer retention, a new archive reported as missing what every region had expired |
 | [new-archive-waits-for-a-down-store](new-archive-waits-for-a-down-store.md) | A new archive records the past slowly while a store with some of it is down |

@@ -12,7 +12,7 @@ import (
 type OldGaps struct {
 	Track uint8
 	Slots span.Set[timeline.Slot]
-	// UnknownBelow, unless it is 0, says that any slot before it may have been a gap too. It needs outcome.Accounted.
+	// UnknownBelow, unless it is 0, says that any slot before it may have been a gap too. 9b6c3242 skips it.
 	UnknownBelow timeline.Slot
 }
 
@@ -20,7 +20,7 @@ func (*OldGaps) kind() kind { return 81 }
 func (m *OldGaps) code(c *codec.Coder) {
 	codec.Uint(c, &m.Track)
 	fields.Slots(c, &m.Slots)
-	if m.UnknownBelow != 0 || c.Reading() && c.More() {
+	if c.Later() {
 		codec.Int(c, &m.UnknownBelow)
 	}
 }

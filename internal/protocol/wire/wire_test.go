@@ -141,6 +141,14 @@ func TestALateOfferOfVersion5IsStillRead(t *testing.T) {
 	}
 }
 
+func TestOldGapsOfVersion5AreStillRead(t *testing.T) {
+	envelope, _ := hex.DecodeString("043a01020000000000000003040500000000000000060708000000000000000980a8d6b90780897a010000000000000000000000000000000000040451141100000000000000220000000000000002023c78")
+	want := &OldGaps{Track: 2, Slots: []int64{30, 60}}
+	if _, items, err := Open(envelope); err != nil || !reflect.DeepEqual(items, []Item{{topic, want}}) {
+		t.Errorf("it is read as %+v, %v", items, err)
+	}
+}
+
 func TestARetiredKindIsSkipped(t *testing.T) {
 	founders, _ := hex.DecodeString("103111000000000000002200000000000000010000000000000000000000000000000300000000000000010200000000000000")
 	_, items, err := Open(Seal(header, Append(founders, topic, &Subscribe{})))

@@ -42,10 +42,16 @@ func (b *Book) Unjudged(key Key) (offer wire.LateOffer, waits bool) {
 
 // Judged returns the offer of the same copy as one that has no verdict, if the Book has that verdict.
 func (b *Book) Judged(key Key, unjudged *wire.LateOffer) (offer wire.LateOffer, knows bool) {
-	if e := b.find(key); unjudged.Unjudged && e.isSafe() && e.copy.Value == unjudged.Value && e.Verdict != Doubted {
+	switch e := b.find(key); {
+	case !unjudged.Unjudged || !e.isSafe():
+	case e.copy.IsGap(): // it was discarded with its verdict. Any will do, since no archive has a use for the slot
+		offer = *unjudged
+		offer.Unjudged, offer.Doubted = false, true
+		return offer, true
+	case e.copy.Value == unjudged.Value && e.Verdict != Doubted:
 		return e.offerToSite(), true
 	}
-	return offer, false
+	return wire.LateOffer{}, false
 }
 
 // HearHeld takes the answer to ToSecond's. It counts only for the copy that is on offer.
