@@ -38,3 +38,8 @@ Where a mark came back, the looser bound stays beside it with no mark, so that t
 | `test/archive/late_test.go` | A clip may change when a better late copy comes. The two clips must still be equal byte for byte. |
 | `test/venue` | The same assertions, one crowded test at a time |
 | `scenarios/friday-night*.yaml` | They are an easier load, and that which `lockstep init` writes. [Performance](../docs/performance.md) gives one epoch beside it. |
+
+## Changed while flaky tests were traced
+
+The same reader checked these, and found them as strict, but for one limit. `TestALossAtOneSiteOrTwoIsNeverSeen` read its recording 1 s after the end, and now has promise 5's three segments.
+Three drills have [a mark](bugs/slow-start-spends-the-margin.md) that matches only if the logs show a slow start of a store.
