@@ -251,5 +251,5 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [the-mix-measured](the-mix-measured.md) | With every change together, spread epochs nearly halve the lag and memory is a third. Processor time has fallen by 7 to 15%. | |
 | [earlier-figures](earlier-figures.md) | The figures of earlier builds, with their methods and targets, as the manual gave them. | |
 | [the-last-figures](the-last-figures.md) | Every run behind the manual's figures. The p99.9 through a loss is under 0.4 of the first baseline's, and the targets for processor time, one epoch and a pause are missed. | |
-| [loosened-tests](loosened-tests.md) | A second reading of nineteen loosened tests. Nine are put back, and six open bugs show by them. | |
+| [loosened-tests](loosened-tests.md) | A second reading of nineteen loosened tests. Eight are put back, and six open bugs show by them. | |
 | [cost-of-the-fixes-in-0.6](cost-of-the-fixes-in-0.6.md) | Three runs of the mix in turn show no cost in lag or cores. | |

@@ -13,7 +13,6 @@
 | `test/sim/early_gaps_test.go` | 3.5 s more | [An open bug](bugs/hung-encoder-stalls-a-window.md) |
 | `internal/ingest/two_encoders_test.go` | No cut between an init segment and its media | [An open bug](bugs/cut-off-store-keeps-an-old-init.md) |
 | `test/anchorsim/judge.go` | An excuse for seed 9064 | [An open bug](bugs/restarted-encoder-remakes-a-slot.md) |
-| `test/archive/late_archived_test.go` | It waited for a verdict before it took the disk | [Fixed in the store](bugs/lost-store-leaves-a-backlog-doubted.md) |
 | `internal/verify/judge` | It asked again for a copy that broke off | [Fixed in the store](bugs/ring-overtakes-a-live-answer.md) |
 
 Where a mark came back, the looser bound stays beside it with no mark, so that the bug cannot grow unseen.
@@ -23,6 +22,7 @@ Where a mark came back, the looser bound stays beside it with no mark, so that t
 | Test | What it no longer tries |
 |---|---|
 | `test/players/cdns_test.go` | Shaka in HLS with a token leaves before its CDN dies. |
+| `test/archive/late_archived_test.go` | It waits for the second site's verdict on late copies before it takes the disk. Without that wait it shows [an open bug](bugs/lone-second-copy-stays-doubted.md) on busy cores. |
 | `test/players/breaks_test.go` | A protected break is under [the mark for stalls on a slate](bugs/protected-slate-stalls-busy-players.md), and runs with no parts. |
 
 ## Kept

@@ -31,6 +31,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [kept-input-reaches-no-recording](kept-input-reaches-no-recording.md) | Some kept input reaches no recording |
 | [late-encoders-lose-the-live-window](late-encoders-lose-the-live-window.md) | Stores that start over 3.5 s before their encoders make gaps of the live window's spooled slots |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
+| [lone-second-copy-stays-doubted](lone-second-copy-stays-doubted.md) | A late copy can stay doubted if its first store is lost before the verdict |
 | [long-round-trips-make-gaps](long-round-trips-make-gaps.md) | Round trips of over half a segment make avoidable gaps |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |

@@ -11,4 +11,4 @@ A single copy stays doubted: the first upload of a slow clock looks just the sam
 
 **Cost.** About 15 bytes in each such record, written once the version gate is open.
 
-**Tests.** `TestASecondSiteJudgesABacklogWhoseStoreIsLostBeforeItsVerdict`. `TestMediaThatComesAfterItsMatchIsArchivedReachesEveryRegionsClips` no longer waits for the verdict.
+**Tests.** `TestASecondSiteJudgesABacklogWhoseStoreIsLostBeforeItsVerdict`. A narrower case [stays open](lone-second-copy-stays-doubted.md).

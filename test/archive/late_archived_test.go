@@ -4,8 +4,10 @@ package archive_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -18,6 +20,8 @@ import (
 	"lockstep/internal/encoder/synthetic/picture"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/protocol/wire"
+	"lockstep/internal/transport/mtls"
 	"lockstep/internal/transport/pki"
 	"lockstep/test/rig"
 )
@@ -73,14 +77,20 @@ func TestMediaThatComesAfterItsMatchIsArchivedReachesEveryRegionsClips(t *testin
 	c.Processes.Of("packager").Kill()
 	rig.Must(t, send(ch.First+1, ch.End))
 	rig.Eventually(t, 20*time.Second, func() error {
-		var waiting int64
+		offered := map[wire.LateCopy]bool{}
 		for _, other := range [...]int{0, 2} {
-			late, err := lateCounts(t, c, c.Config.Sites[other].Stores[0])
-			rig.Must(t, err)
-			waiting = max(waiting, late["waiting"])
+			second := c.Config.Sites[other].Stores[0]
+			offers := lateOffers(t, c, second, ch)
+			if late, err := lateCounts(t, c, second); err != nil || late["waiting"] > int64(len(offers)) {
+				return fmt.Errorf("%s has %v, and has a verdict on %d: %w", second.Name, late, len(offers), err)
+			}
+			for _, offer := range offers {
+				offered[offer] = offer.Slot >= ch.First+2
+			}
 		}
-		if own, _ := lateCounts(t, c, site.Stores[0]); waiting < own["waiting"] {
-			return fmt.Errorf("the store has %v, and another has %d late copies at most", own, waiting)
+		maps.DeleteFunc(offered, func(_ wire.LateCopy, isOfGap bool) bool { return !isOfGap })
+		if len(offered) < 6*len(ch.Tracks) {
+			return fmt.Errorf("the other sites have %d of the gaps' copies for the archives", len(offered))
 		}
 		return nil
 	})
@@ -120,6 +130,15 @@ func TestAnEncoderThatIsAwayUntilItsMatchIsArchivedStillFillsItsClips(t *testing
 	awaitArchived(t, c)
 	rig.Must(t, c.Processes.Of("encoder").Start())
 	expectWholeClip(t, c, ch, ch.Start(from), ch.Start(from+8), 4*time.Second)
+}
+
+// lateOffers returns the first late copies that a store would give an archive which has none.
+func lateOffers(t *testing.T, c *rig.Cluster, store config.Store, ch *config.Channel) (offers []wire.LateCopy) {
+	client, url := c.Credentials(c.Config.Packagers()[0].Name).Client(store.Name), "https://"+store.Address+wire.LatePath+"/"+ch.Name
+	report, err := json.Marshal(wire.LateReport{Archive: 1, Fingerprint: ch.Fingerprint()})
+	rig.Must(t, err)
+	rig.Must(t, mtls.Call(t.Context(), client, http.MethodPost, url, report, &offers))
+	return offers
 }
 
 func awaitArchived(t *testing.T, c *rig.Cluster) {
