@@ -990,6 +990,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [test-kills-late-ffmpegs](test-kills-late-ffmpegs.md) | A test killed a slot's only two encoders before they had sent it |
 | [test-player-lacks-its-workaround](test-player-lacks-its-workaround.md) | The tests' low-latency hls.js stalled whenever a busy machine made it change rendition |
 | [test-reads-an-open-recording](test-reads-an-open-recording.md) | A test read its recording a second after the last slot, and took it for short |
+| [tests-read-an-unfed-first-slot](tests-read-an-unfed-first-slot.md) | System tests read a first slot that had begun before any encoder ran |
 | [third-store-brings-back-old-file](third-store-brings-back-old-file.md) | The third store, back on an empty folder, took a recovered cluster to an old file, and recordings were deleted |
 | [thumbnails-crush-full-range](thumbnails-crush-full-range.md) | Thumbnails of a full-range track lost their shadows and highlights |
 | [tidy-drops-what-the-long-archive-lacks](tidy-drops-what-the-long-archive-lacks.md) | Tidying a move deleted segments that the only lasting archive lacked |

@@ -46,10 +46,19 @@ func Ports(t testing.TB) int {
 }
 
 // Start runs a cluster, and returns once every region lists a segment of every channel.
+//
+// Tests read a channel from its first slot, whose time is fixed before any node runs. If the nodes' logs show that
+// the machine let that time pass before the source and the encoders ran, the cluster is laid out once more.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := New(t, options)
-	c.Begin()
+	if c.open(); c.wasFedLate() {
+		t.Log("the channels began before the source and the encoders ran, so the cluster is laid out again")
+		c.Processes.Kill()
+		c = New(t, options)
+		c.open()
+	}
+	c.outlastOpeningGaps()
 	return c
 }
 
