@@ -132,6 +132,10 @@ func (d *Drill) run(ctx context.Context, c *config.Cluster, steps []scenario.Ste
 	target := watch.NewTarget(c, creds)
 	plan.OnChange(target.Follow)
 	target.Follow(plan.Current())
+	moved := moves{seen: map[move]bool{}}
+	plan.OnChange(moved.note)
+	moved.note(plan.Current())
+	movedBefore := moved.count()
 	start := cmp.Or(d.Start, time.Now().Add(time.Duration(len(c.Channels))*setUpEach).Truncate(beat).Add(beat))
 	target.Expect(scenario.Planned(steps, start))
 	watcher, err := watch.New(target, watch.Options{
@@ -179,7 +183,7 @@ func (d *Drill) run(ctx context.Context, c *config.Cluster, steps []scenario.Ste
 	for _, step := range steps {
 		report.Steps = append(report.Steps, Step{step.At.Seconds(), step.For.Seconds(), step.String()})
 	}
-	report.Failures, report.Mendings = d.failures, direction.mendings
+	report.Failures, report.Mendings, report.Moves = d.failures, direction.mendings, moved.count()-movedBefore
 	report.Report, err = judge.Judge(judge.Faults{}, record)
 	return report, err
 }

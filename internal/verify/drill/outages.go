@@ -43,7 +43,7 @@ func (h harm) toLinks(step scenario.Step) (outages []judge.Outage) {
 // toNode returns the outage of one node that a step hits.
 func (h harm) toNode(step scenario.Step, n config.Node) judge.Outage {
 	switch {
-	case step.Enough, step.Do == scenario.Stall, step.Do == scenario.StallArchive:
+	case step.Enough, step.Do == scenario.Stall, step.Do == scenario.Spells, step.Do == scenario.StallArchive:
 		return judge.Outage{}
 	case step.Do == scenario.EmptyDisk, step.Do == scenario.OldDisk, step.Do == scenario.CorruptVotes:
 		return h.outageOf(n, judge.Disk)

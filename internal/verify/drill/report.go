@@ -18,6 +18,7 @@ type Report struct {
 	Failures []string  `json:"failures"` // nodes that ended unasked, and faults that could not be done
 	Steps    []Step    `json:"steps"`
 	Mendings []Mending `json:"mendings,omitempty"`
+	Moves    int       `json:"moves,omitempty"` // how often the cluster gave a channel another store
 	Cost     Cost      `json:"cost"`
 }
 
@@ -62,6 +63,9 @@ func (r *Report) String() string {
 	}
 	for _, mending := range r.Mendings {
 		fmt.Fprintln(&b, mending)
+	}
+	if r.Moves > 0 {
+		fmt.Fprintf(&b, "The cluster gave a channel another store %d times.\n", r.Moves)
 	}
 	fmt.Fprintf(&b, "Seed %d.\n%v", r.Seed, r.Report)
 	for _, failure := range r.Failures {

@@ -24,6 +24,8 @@ const (
 	spread = 8
 
 	shortestStall, longestStall = 50 * time.Millisecond, 500 * time.Millisecond
+	// In a spell, a node runs and stops once in each round.
+	shortestRound, longestRound = 20 * time.Millisecond, 180 * time.Millisecond
 )
 
 // starve holds the node to so many cores, by pausing it whenever it has used more than its share.
@@ -74,6 +76,22 @@ func (a *actor) stall(dice *rand.Rand) (undo func()) {
 		return shortestStall + time.Duration(dice.Int64N(int64(longestStall-shortestStall)))
 	}
 	return a.interrupt(func() (runs, stops time.Duration) { return draw(), draw() })
+}
+
+// spell gives the node a share of one processor, in irregular rounds. So it both waits, and has less time than it may need.
+func (a *actor) spell(share float64, dice *rand.Rand) (undo func()) {
+	var all unix.CPUSet
+	a.stage.fail(unix.SchedGetaffinity(0, &all))
+	confine(a.Pid(), someOf(all, 1))
+	end := a.interrupt(func() (runs, stops time.Duration) {
+		round := shortestRound + time.Duration(dice.Int64N(int64(longestRound-shortestRound)))
+		runs = time.Duration(share * float64(round))
+		return runs, round - runs
+	})
+	return func() {
+		end()
+		confine(a.Pid(), all)
+	}
 }
 
 // interrupt lets the node run and stops it by turns.

@@ -29,6 +29,7 @@ const (
 	Pause        Action = "pause"
 	Starve       Action = "starve"
 	Stall        Action = "stall"
+	Spells       Action = "spells"
 	Misconfigure Action = "misconfigure"
 
 	EmptyDisk    Action = "empty-disk"
@@ -96,6 +97,7 @@ var (
 		Pause:          {Nodes, "to for", "role mended", nil},
 		Starve:         {Nodes, "to for", "cores share role enough", nil},
 		Stall:          {Nodes, "to for", "role mended", nil},
+		Spells:         {Nodes, "to for count", "role", nil},
 		Misconfigure:   {Nodes, "to for by", "role channels", []string{"encoder", "store", "packager"}},
 		EmptyDisk:      {Nodes, "to", "role for", withDisks},
 		OldDisk:        {Nodes, "to by", "role for", withDisks},

@@ -41,7 +41,7 @@ func (s *Scenario) Timetable(c *config.Cluster) (steps []Step, err error) {
 				mistakes = append(mistakes, f.blame(err))
 				break
 			}
-			steps = append(steps, step)
+			steps = append(steps, draw.spells(step)...)
 		}
 	}
 	slices.SortStableFunc(steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
