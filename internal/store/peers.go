@@ -15,6 +15,7 @@ import (
 // watchStandings has each channel reconsider when this store, or one of its peers, changes standing
 // or begins a suspicion.
 func (s *Store) watchStandings() {
+	s.peers.NoteUnread()
 	s.peers.ReviewSilences()
 	var changed []*health.Peer
 	for _, p := range s.peers.All() {
@@ -109,9 +110,9 @@ func (s *Store) send(p *health.Peer, body []byte) {
 	s.env.Send(p.Name, wire.Seal(wire.Header{
 		Mine: synced, Yours: p.Stamp, Checked: p.Checked,
 		Sent: s.clock.Running(), Echo: p.Echo, Held: min(s.clock.Since(p.HeardAt), policy.EchoWithin), Edition: s.cluster.Edition, GivenUp: p.GivingUp.Ours,
-		Starting: s.self.Starting() || s.lostState || s.self.Stuck, LostState: s.lostState, Behind: s.clock.Overloaded(), Stalled: s.stalled(), BacklogTime: s.clock.BacklogTime(),
+		Starting: s.self.Starting() || s.lostState || s.self.Stuck, LostState: s.lostState, Overloaded: s.clock.Overloaded(), Stalled: s.stalled(), BacklogTime: s.clock.BacklogTime(),
 		Fullness: s.book.Room.Fullness, Versions: s.gate.Versions(), Paused: s.clock.Uptime() - s.clock.Running(), SlowDisk: s.self.SlowDisk(),
-		Paired: s.peers.PairedWithout(p),
+		Paired: s.peers.PairedWithout(p), Behind: s.behindToState(),
 	}, body))
 }
 

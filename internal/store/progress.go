@@ -43,6 +43,7 @@ func (s *Store) State(cfg *config.Channel, st ProgressReport, now timeline.Insta
 		st.Pending = ch.withUnanchored(st.Pending)
 	}
 	ch.supply.Hear(st)
+	ch.noteOwedCopies(&st)
 	ch.hearHeld(st.Held)
 	ch.cues.HearSignals(st.Signals)
 }

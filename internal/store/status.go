@@ -58,7 +58,7 @@ func (s *Store) StatusWith(channels []ChannelStatus, now timeline.Instant) Statu
 		LostState:     s.lostState || slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.voters.NeedsRecovery() }),
 		AwaitsWitness: slices.ContainsFunc(s.channelList, func(ch *channel) bool { return ch.Active() && ch.voters.AbstainsBelow() > 0 }),
 		Incarnation:   s.history.Now.Incarnation, Counters: s.counters, Peers: report.Peers(&s.book),
-		Writes: s.gate.Version(), Outdated: s.gate.OutdatedPeers(s.peers.All()),
+		Behind: s.clock.Behind(), Writes: s.gate.Version(), Outdated: s.gate.OutdatedPeers(s.peers.All()),
 	}
 	status.FirstVoters = s.standings()
 	if status.LostState {

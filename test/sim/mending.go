@@ -77,7 +77,7 @@ func (m *menders) report(s *storeNode, locked float64) {
 	if !m.isUp(s) {
 		return
 	}
-	r := reports.Report{Boot: uint64(s.incarnation), Cores: 4, Locked: locked, WriteTime: max(s.writeTime, s.disk.slowMedia/2)}
+	r := reports.Report{Boot: uint64(s.incarnation), Cores: 4, Locked: locked, Behind: s.core.Behind(s.instant()), WriteTime: max(s.writeTime, s.disk.slowMedia/2)}
 	if s.disk.votesFail+s.disk.mediaFails+s.disk.full > 0 {
 		r.Trouble = "its disk takes no writes"
 	}

@@ -66,6 +66,9 @@ type Report struct {
 	Stalled float64 `json:"stalled,omitempty"`
 	// Locked is the share of it for which a store's one lock was taken. Stores of c35a30af do not say.
 	Locked float64 `json:"locked,omitempty"`
+	// Behind is the age of the oldest live work that has waited for a store alone, in the last 2 to 2.5 s. It leaves out
+	// waits for peers, and is not averaged. Stores of 9b6c3242 do not say.
+	Behind time.Duration `json:"behind_ns,omitempty"`
 
 	// Disk is how many bytes of media a store can hold, with those that it has.
 	Disk int64 `json:"disk,omitempty"`
@@ -99,7 +102,7 @@ func (r Receipt) Aged(by time.Duration) (lapses []time.Duration) {
 
 // Check returns why a report cannot be true.
 func (r *Report) Check() error {
-	if r.Cores < 1 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.Used < 0 || r.WriteTime < 0 || r.WellFor < 0 || r.Stalled < 0 || r.Stalled > 1 || r.Locked < 0 || r.Locked > 1 {
+	if r.Cores < 1 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.Used < 0 || r.WriteTime < 0 || r.WellFor < 0 || r.Behind < 0 || r.Stalled < 0 || r.Stalled > 1 || r.Locked < 0 || r.Locked > 1 {
 		return errors.New("a figure of the report is out of range")
 	}
 	return nil

@@ -19,7 +19,7 @@ func (n *node) describe(r *load.Report) {
 	r.Trouble = message(cmp.Or(n.voter.trouble(), n.media.Refusal(medialog.Ingest)))
 	r.WriteTime = max(space.Writing, n.voter.writeTime(timeline.Mono()))
 	n.voter.current().read(func(core *store.Store, now timeline.Instant) {
-		r.Locked = n.voter.mu.share(now.Mono)
+		r.Locked, r.Behind = n.voter.mu.share(now.Mono), core.Behind(now)
 		r.Hears, r.Releases = core.HeardEncoders(), core.Releases()
 		for _, peer := range core.Peers() {
 			if peer.Role == "store" && peer.Live {

@@ -118,6 +118,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.Gauge("channels_mismatched", "Channels that another node configures differently.", troubles.Count("mismatched"))
 	m.Gauge("channels_unfed", "Channels for which this site's encoders deliver no complete copies.", troubles.Count("unfed"))
 	m.Gauge("open_slots", "Undecided slots, summed over tracks.", open)
+	m.Gauge("behind_seconds", "Age of the oldest live work that has lately waited for this store alone.", s.Behind.Seconds())
 	m.Gauge("unrepaired_copies", "Decided segments that this store has yet to fetch.", unrepaired)
 	m.Gauge("disk_used_bytes", "Size of the data folder.", float64(s.Disk.Used))
 	m.Gauge("disk_free_bytes", "Room left, on the file system or under max_disk.", float64(s.Disk.Free))

@@ -26,10 +26,10 @@ type Header struct {
 	Sent time.Duration // a clock of the sender's that never goes back
 	Echo time.Duration // the receiver's last Sent, which shows that it is heard
 
-	Starting  bool // the sender may not vote yet
-	LostState bool // the sender has lost what it once witnessed, so its word vouches for nobody
-	Stalled   bool // the sender's disk is keeping it waiting
-	Behind    bool // the sender has lately had more to do than it could
+	Starting   bool // the sender may not vote yet
+	LostState  bool // the sender has lost what it once witnessed, so its word vouches for nobody
+	Stalled    bool // the sender's disk is keeping it waiting
+	Overloaded bool // the sender has lately had more to do than it could
 	// BacklogTime is how much longer the sender expects to be short of time. It is 0 after a mere hiccup.
 	BacklogTime time.Duration
 	Edition     uint64 // of a store's plan
@@ -49,6 +49,8 @@ type Header struct {
 	SlowDisk bool
 	// Paired says that the sender has long been in touch with the third site, so that the two could decide slots without the receiver.
 	Paired bool
+	// Behind is the age of the oldest live work that has lately waited for the sending store alone. It needs outcome.Accounted.
+	Behind time.Duration
 }
 
 // Uptime returns how long ago the sending store started, by its monotonic clock.
@@ -78,7 +80,7 @@ func (h *Header) code(c *codec.Coder) {
 	codec.Bool(c, &h.Starting)
 	codec.Bool(c, &h.LostState)
 	codec.Bool(c, &h.Stalled)
-	codec.Bool(c, &h.Behind)
+	codec.Bool(c, &h.Overloaded)
 	codec.Int(c, &h.BacklogTime)
 	codec.Uint(c, &h.Edition)
 	codec.Int(c, new(int64)) // three retired fields
@@ -87,15 +89,19 @@ func (h *Header) code(c *codec.Coder) {
 	codec.Uint(c, &h.GivenUp)
 	codec.Uint(c, &h.Fullness)
 	h.Versions.code(c)
-	if h.Paused != 0 || h.Held != 0 || h.SlowDisk || h.Paired || c.Reading() && c.More() {
+	goesOn := h.Paired || h.Behind != 0
+	if h.Paused != 0 || h.Held != 0 || h.SlowDisk || goesOn || c.Reading() && c.More() {
 		codec.Int(c, &h.Paused)
 		codec.Int(c, &h.Held)
 	}
-	if h.SlowDisk || h.Paired || c.Reading() && c.More() {
+	if h.SlowDisk || goesOn || c.Reading() && c.More() {
 		codec.Bool(c, &h.SlowDisk)
 	}
-	if h.Paired || c.Reading() && c.More() {
+	if goesOn || c.Reading() && c.More() {
 		codec.Bool(c, &h.Paired)
+	}
+	if h.Behind != 0 || c.Reading() && c.More() {
+		codec.Int(c, &h.Behind)
 	}
 }
 

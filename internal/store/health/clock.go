@@ -25,6 +25,7 @@ type Clock struct {
 	resumedAt time.Duration // running time
 	lateAt    time.Duration // monotonic; the last tick that came too late to count in full
 	calmAt    time.Duration // monotonic; three times the time that ticks have lost lies before it
+	waits     waits         // see behind.go
 }
 
 // NewClock returns the clock of a store that starts now.
@@ -48,6 +49,7 @@ func (c *Clock) Advance(now timeline.Instant) {
 // Tick notes that the store's timers run now, and how late they are.
 func (c *Clock) Tick() {
 	now := c.Now.Mono
+	c.NoteWait(c.tickWait())
 	lost := now - c.tickedAt - policy.MaxTickCredit
 	if c.Saturated {
 		lost = max(lost, now-c.tickedAt)

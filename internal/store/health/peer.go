@@ -23,6 +23,7 @@ type Peer struct {
 	// By its last envelope.
 	Starting   bool
 	Overloaded bool
+	Behind     time.Duration // see behind.go
 	Fullness   wire.Fullness
 	Edition    uint64 // of its cluster file
 	// It is given so much longer to be heard. Were it taken for dead in each burst, it would be told everything again after each.
@@ -112,8 +113,8 @@ func (p *Peer) Standing() Standing {
 func (p *Peer) Hear(h *wire.Header, knowsUs bool) {
 	c, wasLive := p.clock, p.Live()
 	p.HeardAt, p.Echo, p.Uptime = c.Now.Mono, h.Sent, h.Uptime()
-	p.Starting, p.stalled, p.Overloaded, p.BacklogTime = h.Starting, h.Stalled, h.Behind, min(h.BacklogTime, policy.MaxBacklogTime)
-	p.Edition, p.Fullness, p.Versions, p.slowDisk = h.Edition, h.Fullness, h.Versions, h.SlowDisk
+	p.Starting, p.stalled, p.Overloaded, p.BacklogTime = h.Starting, h.Stalled, h.Overloaded, min(h.BacklogTime, policy.MaxBacklogTime)
+	p.Edition, p.Fullness, p.Versions, p.slowDisk, p.Behind = h.Edition, h.Fullness, h.Versions, h.SlowDisk, h.Behind
 	if !knowsUs || h.Echo < c.resumedAt || c.RanSince(h.Echo) > policy.EchoWithin+p.BacklogTime {
 		return
 	}

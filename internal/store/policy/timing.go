@@ -27,6 +27,8 @@ const (
 	CaughtUp = 500 * time.Millisecond
 	// MaxBacklogTime bounds how much longer a store stays behind for the time that it has lost. It spans the lull between two slots' ends.
 	MaxBacklogTime = 2500 * time.Millisecond
+	// BehindMemory is how long a wait counts towards how far a store is behind. It spans the lull between two slots' ends.
+	BehindMemory = 2500 * time.Millisecond
 	// TimersBurst is how much more than their share the timers of a store with a backlog may take at once, as after a pause.
 	TimersBurst = 400 * time.Millisecond
 	// PutOff is how long after another site's offer a store still has its own encoder hold a slot back.

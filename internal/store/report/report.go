@@ -32,6 +32,9 @@ type Status struct {
 	Channels      []ChannelStatus `json:"channels"`
 	Counters      Counters        `json:"counters"`
 
+	// Behind is the age of the oldest live work that has lately waited for the store alone.
+	Behind time.Duration `json:"behind_ns,omitempty"`
+
 	// LateCopies counts, by channel, those that the archives do not have yet.
 	LateCopies map[string]int `json:"late_copies,omitempty"`
 	// LateUnfetched has, by channel, the age of the oldest that no archive has at all.
