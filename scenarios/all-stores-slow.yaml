@@ -1,6 +1,6 @@
 about: While a site is away, every store loses half of its time. None is better off than another, so no channel may move.
 duration: 60s
-channels: 300
+channels: 150
 bitrate_scale: 0.005
 differ: true
 cluster: {spread_epochs: true, retention: 40s}

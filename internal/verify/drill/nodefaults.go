@@ -76,7 +76,7 @@ func (d *director) breakNode(step scenario.Step, a *actor, saved string) (undo f
 	case scenario.Stall:
 		return a.stall(rand.New(rand.NewPCG(uint64(d.start.Unix()), uint64(crc32.ChecksumIEEE([]byte(step.String()))))))
 	case scenario.Spells:
-		return a.spell(step.Share, rand.New(rand.NewPCG(step.Seed, 0)))
+		return a.spell(step.Share, step.Cores, rand.New(rand.NewPCG(step.Seed, 0)))
 	case scenario.StallArchive:
 		return a.tamper(stalledLinks(step.For))
 	case scenario.SlowDisk:

@@ -78,19 +78,17 @@ func (a *actor) stall(dice *rand.Rand) (undo func()) {
 	return a.interrupt(func() (runs, stops time.Duration) { return draw(), draw() })
 }
 
-// spell gives the node a share of one processor, in irregular rounds. So it both waits, and has less time than it may need.
-func (a *actor) spell(share float64, dice *rand.Rand) (undo func()) {
-	var all unix.CPUSet
-	a.stage.fail(unix.SchedGetaffinity(0, &all))
-	confine(a.Pid(), someOf(all, 1))
-	end := a.interrupt(func() (runs, stops time.Duration) {
+// spell leaves the node a share of its time, in irregular rounds, on a machine of so many cores. So it both waits, and may have less than it needs.
+func (a *actor) spell(share, cores float64, dice *rand.Rand) (undo func()) {
+	feed := a.starve(share * cores)
+	resume := a.interrupt(func() (runs, stops time.Duration) {
 		round := shortestRound + time.Duration(dice.Int64N(int64(longestRound-shortestRound)))
 		runs = time.Duration(share * float64(round))
 		return runs, round - runs
 	})
 	return func() {
-		end()
-		confine(a.Pid(), all)
+		resume()
+		feed()
 	}
 }
 

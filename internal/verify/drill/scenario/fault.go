@@ -97,7 +97,7 @@ var (
 		Pause:          {Nodes, "to for", "role mended", nil},
 		Starve:         {Nodes, "to for", "cores share role enough", nil},
 		Stall:          {Nodes, "to for", "role mended", nil},
-		Spells:         {Nodes, "to for count", "role", nil},
+		Spells:         {Nodes, "to for count cores", "role", nil},
 		Misconfigure:   {Nodes, "to for by", "role channels", []string{"encoder", "store", "packager"}},
 		EmptyDisk:      {Nodes, "to", "role for", withDisks},
 		OldDisk:        {Nodes, "to by", "role for", withDisks},

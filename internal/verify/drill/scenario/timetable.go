@@ -114,11 +114,11 @@ func (s Step) String() string {
 	if s.By != 0 {
 		hit = append(hit, "by", s.By.String())
 	}
-	if s.Cores != 0 {
+	if s.Cores != 0 && s.Share == 0 {
 		hit = append(hit, fmt.Sprintf("to %g cores", s.Cores))
 	}
 	if s.Share != 0 {
-		hit = append(hit, fmt.Sprintf("to %g%% of the time", 100*s.Share))
+		hit = append(hit, fmt.Sprintf("to %.3g%% of the time", 100*s.Share))
 	}
 	if s.For != 0 {
 		hit = append(hit, "for", s.For.String())
