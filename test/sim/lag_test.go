@@ -69,15 +69,7 @@ func lagsOf(t *testing.T, seed uint64, story func(*world) lags, settings ...sett
 		w.inputQuality = func(outcome.Site, timeline.Slot) quality { return programme }
 		buildReference(w, 0, append(settings, evenlySpread)...)
 		w.chunks = 10
-		for a, delay := range [...]time.Duration{9 * ms, 39 * ms, 32 * ms} {
-			b := (a + 1) % outcome.Sites
-			w.net[a][b].delay, w.net[b][a].delay = delay, delay
-			w.net[a][outcome.Sites].delay, w.net[outcome.Sites][a].delay = 15*ms, 15*ms
-		}
-		// A simulated slot's last frame begins up to 100 ms before its end, and a real one's almost at it.
-		for site, delay := range [...]time.Duration{42 * ms, 92 * ms, 181 * ms} {
-			w.sites[site].input.delay = delay + 60*ms
-		}
+		w.useReferenceDelays()
 		w.runFor(settling)
 		all = story(w)
 	})
@@ -85,6 +77,18 @@ func lagsOf(t *testing.T, seed uint64, story func(*world) lags, settings ...sett
 		t.Fatal(r.Violation)
 	}
 	return all
+}
+
+func (w *world) useReferenceDelays() {
+	for a, delay := range [...]time.Duration{9 * ms, 39 * ms, 32 * ms} {
+		b := (a + 1) % outcome.Sites
+		w.net[a][b].delay, w.net[b][a].delay = delay, delay
+		w.net[a][outcome.Sites].delay, w.net[outcome.Sites][a].delay = 15*ms, 15*ms
+	}
+	// A simulated slot's last frame begins up to 100 ms before its end, and a real one's almost at it.
+	for site, delay := range [...]time.Duration{42 * ms, 92 * ms, 181 * ms} {
+		w.sites[site].input.delay = delay + 60*ms
+	}
 }
 
 // settling is long enough for routes to follow a change.

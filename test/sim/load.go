@@ -21,6 +21,8 @@ type load struct {
 	spare   int           // how many times the channels' bitrate a link carries; 0 for no limit
 	bulk    int           // how many real bytes one byte of media stands for
 	catchUp time.Duration // the least time in which these can take in a window while live goes on
+
+	servingCost time.Duration // what it takes a store to send a copy to a peer, if the run counts that
 }
 
 // drawCrowd says how many channels a run has. Hundreds cost seconds, so they are rare.
@@ -74,6 +76,9 @@ func (w *world) weighed(v outcome.Value) outcome.Value {
 // sent before, whether or not anybody still wants it, as in a router with a deep buffer.
 func (w *world) carry(from, to, bytes int) time.Duration {
 	took := w.transit(from, to)
+	if crossesSites(from, to) {
+		w.crossed += int64(bytes)
+	}
 	r := &w.net[from][to]
 	rate := w.linkRate
 	if r.thin > 0 {
@@ -89,6 +94,8 @@ func (w *world) carry(from, to, bytes int) time.Duration {
 	w.noteDelay(from, to, *free+took)
 	return took + *free - w.now
 }
+
+func crossesSites(from, to int) bool { return from != to && max(from, to) < outcome.Sites }
 
 // noteDelay keeps a link from counting as sound until what a fault has held up on it has arrived.
 func (w *world) noteDelay(from, to int, arrives time.Duration) {

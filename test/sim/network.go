@@ -63,6 +63,9 @@ func (p *process) Send(to string, envelope []byte) {
 		s.checkSaid(peer.place, header, items)
 		s.ambush.watch(s.site, items)
 	}
+	if crossesSites(p.place, peer.place) {
+		p.messages += int64(len(items))
+	}
 	work := time.Duration(len(items)) * messageCost
 	p.spend(work)
 	r, incarnation := &p.net[p.place][peer.place], p.incarnation

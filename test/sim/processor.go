@@ -50,6 +50,14 @@ func (p *process) occupy(cost time.Duration) {
 	p.busyUntil = max(p.busyUntil, p.now) + cost
 }
 
+// steal takes the processor away for so long, as a host's other tenants do. Work that is under way ends that much later.
+func (p *process) steal(d time.Duration) {
+	if p.busyUntil < p.now {
+		p.busySince = p.now
+	}
+	p.busyUntil = max(p.busyUntil, p.now) + d
+}
+
 // free reports whether the next event may run now. Less than a millisecond is not worth an event.
 func (p *process) free() bool { return p.pauses == 0 && p.busyUntil <= p.now+ms }
 

@@ -230,6 +230,9 @@ func (s *storeNode) Fetch(f store.Fetch) {
 			fail(took/2, true)
 			return
 		}
+		if s.servingCost > 0 {
+			peer.spend(s.servingCost)
+		}
 		s.laterIn(fetching, took/2, func() {
 			if s.overruns(f.Purpose(), f.Value.Size) {
 				fail(ms, false)

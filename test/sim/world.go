@@ -56,10 +56,11 @@ type world struct {
 	habits
 	load
 	protection
-	linkRate     int64             // bytes a second between any two places; 0 for no limit
-	linkFree     [][]time.Duration // when each link has sent all that it holds
-	delayedUntil [][]time.Duration // when the last thing that a fault held up on each link arrives
-	connections  []*connection
+	linkRate          int64             // bytes a second between any two places; 0 for no limit
+	linkFree          [][]time.Duration // when each link has sent all that it holds
+	delayedUntil      [][]time.Duration // when the last thing that a fault held up on each link arrives
+	connections       []*connection
+	crossed, messages int64 // bytes and messages that stores have sent to other sites
 
 	source    source
 	processes map[string]*process
