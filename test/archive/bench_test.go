@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -99,7 +100,8 @@ func referenceSpan(slots, divisor int) (*object.Index, map[outcome.Value][]byte)
 	x := &object.Index{Span: int64(slots), To: int64(slots)}
 	segments, row := map[outcome.Value][]byte{}, []outcome.Choice{}
 	for _, kbits := range []int{7500, 4500, 2400, 1100, 400, 128} {
-		segment := randomBytes(kbits * 250 / divisor)
+		segment := make([]byte, kbits*250/divisor)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(segment) // the same in every process
 		segments[outcome.Of(segment)], row = segment, append(row, outcome.Choice{Value: outcome.Of(segment)})
 	}
 	for n := range x.To {

@@ -19,6 +19,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/lifecycle"
 
+	"lockstep/internal/base/inline"
 	"lockstep/internal/plan/config"
 )
 
@@ -59,14 +60,10 @@ func NewS3(where config.S3) (*S3, error) {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = 128
-	transport.DialContext = inBulk(transport.DialContext)
-	if secure {
-		transport.DialTLSContext = secureInBulk(transport)
-	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:           keys,
 		Secure:          secure,
-		Transport:       strictAnswers{liftingKeys{transport}},
+		Transport:       strictAnswers{liftingKeys{inline.Like(transport)}},
 		Region:          where.Region, // if empty, the endpoint's or the bucket's own
 		MaxRetries:      attempts,
 		TrailingHeaders: true,

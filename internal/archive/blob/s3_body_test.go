@@ -23,7 +23,7 @@ import (
 func TestMediaHasItsCRCIsSignedWithoutTLSAndIsRetried(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "key")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	media := bytes.Repeat([]byte("segment"), sendBytes/2)
+	media := bytes.Repeat([]byte("segment"), 128<<10)
 	crc := binary.BigEndian.AppendUint32(nil, crc32.Checksum(media, crc32.MakeTable(crc32.Castagnoli)))
 	for signed, newServer := range map[string]func(http.Handler) *httptest.Server{
 		fmt.Sprintf("%x", sha256.Sum256(media)): httptest.NewServer,

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"sync"
 
+	"lockstep/internal/base/inline"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/transport/pki"
@@ -46,7 +47,7 @@ func (s *holders) at(name, address string, isOwner bool) segments.Holder {
 		} else {
 			live := s.creds.Client(name).Transport.(*http.Transport)
 			h.Live = &http.Client{Transport: stripe.Transport{RoundTripper: live}}
-			h.Low = &http.Client{Transport: stripe.Transport{RoundTripper: live.Clone()}}
+			h.Low = &http.Client{Transport: stripe.Transport{RoundTripper: inline.Like(live)}}
 		}
 		s.known[name] = h
 	}
