@@ -23,7 +23,17 @@ func Allocate(f *os.File, size int64) error {
 
 // BypassCache asks that writes, which must then be block-aligned, go straight to the device.
 // It is advice: a file system that declines is slower, and as durable.
-func BypassCache(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
+func BypassCache(f *os.File) { setDirect(f, true) }
+
+// setDirect is BypassCache or its reverse, and reports whether writes now bypass the cache.
+func setDirect(f *os.File, direct bool) bool {
+	flags := 0
+	if direct {
+		flags = unix.O_DIRECT
+	}
+	_, err := unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
+	return direct == (err == nil)
+}
 
 // noReadAhead advises that the bytes after those read belong to someone else.
 func noReadAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }

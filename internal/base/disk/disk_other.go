@@ -19,6 +19,8 @@ func blockUnit(fs *unix.Statfs_t) uint64 { return uint64(fs.Bsize) }
 // BypassCache is advice that only Linux takes.
 func BypassCache(*os.File) {}
 
+func setDirect(*os.File, bool) bool { return false }
+
 func noReadAhead(*os.File)           {}
 func uncache(_ *os.File, _, _ int64) {}
 func preferHugePages([]byte)         {}

@@ -56,12 +56,12 @@ func (d Dir) List() ([]string, error) {
 
 // Open implements Folder.
 func (d Dir) Open(name string) (Reader, error) {
-	f, err := os.Open(d.path(name))
+	f, err := OpenFile(d.path(name), os.O_RDONLY, 0)
 	if err != nil {
 		return nil, err
 	}
 	noReadAhead(f)
-	return osFile{f}, nil
+	return &reader{osFile: osFile{f}}, nil
 }
 
 // Create implements Folder.
@@ -70,7 +70,7 @@ func (d Dir) Create(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return zeroedFile{osFile{f}}, nil
+	return &zeroedFile{osFile: osFile{f}}, nil
 }
 
 func (d Dir) create(name string) (*os.File, error) {
@@ -110,20 +110,6 @@ func (f osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
-}
-
-// zeroedFile reserves room by writing it. A sync into room that is only allocated must also write
-// the file system's own records, which makes it about twice as slow.
-type zeroedFile struct{ osFile }
-
-func (f zeroedFile) Allocate(size int64) error {
-	end, err := f.Size()
-	// One large write would be cached as one unit, and each later small write would dirty all of it.
-	zeros := make([]byte, Block)
-	for from := RoundUp(end); err == nil && from < size; from += Block {
-		_, err = f.WriteAt(zeros, from)
-	}
-	return err
 }
 
 // ReadAll returns a file's bytes, with zeros for the blocks that could not be read, and the first
