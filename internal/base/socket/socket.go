@@ -41,6 +41,9 @@ type Conn struct {
 	out     *buffer // nil except within Gather
 	unsent  int
 
+	neverWaits bool // see WriteBehind
+	kept       []byte
+
 	written, lookedAt atomic.Int64  // bytes; see Look
 	resent            atomic.Uint32 // packets, when Look last found bytes waiting
 }
@@ -127,8 +130,11 @@ func (c *Conn) Gather(writes func() error) error {
 func (c *Conn) Write(p []byte) (n int, err error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	if c.neverWaits {
+		return c.sendOrKeep(p)
+	}
 	if c.out == nil {
-		return c.send(p)
+		return c.send(p, true)
 	}
 	for n < len(p) && err == nil {
 		copied := copy(c.out[c.unsent:], p[n:])
@@ -142,12 +148,12 @@ func (c *Conn) Write(p []byte) (n int, err error) {
 func (c *Conn) flush() error {
 	unsent := c.out[:c.unsent]
 	c.unsent = 0
-	_, err := c.send(unsent)
+	_, err := c.send(unsent, true)
 	return err
 }
 
-// send writes all of p, waiting for room as it must.
-func (c *Conn) send(p []byte) (sent int, failure error) {
+// send writes all of p if it waits for room, and otherwise as much as fits.
+func (c *Conn) send(p []byte, waits bool) (sent int, failure error) {
 	err := c.raw.Write(func(fd uintptr) bool {
 		for sent < len(p) {
 			switch n, err := write(int(fd), p[sent:]); {
@@ -155,7 +161,7 @@ func (c *Conn) send(p []byte) (sent int, failure error) {
 				sent += n
 				c.written.Add(int64(n))
 			case errors.Is(err, syscall.EAGAIN):
-				return false
+				return !waits
 			case !errors.Is(err, syscall.EINTR):
 				failure = &net.OpError{Op: "write", Net: "tcp", Addr: c.RemoteAddr(), Err: os.NewSyscallError("write", err)}
 				return true

@@ -66,6 +66,30 @@ func TestBytesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
+func TestWritesBehindNeverWaitAndKeepTheirOrder(t *testing.T) {
+	l := listen(t, 1)
+	receiver := dial(t, l)
+	sender, sent := accept(t, l), make([]byte, 64<<20) // more than the kernel takes
+	_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
+	sender.WriteBehind()
+	for p := range slices.Chunk(sent, 100_003) {
+		if n, err := sender.Write(p); n != len(p) || err != nil {
+			t.Fatalf("wrote %d of %d bytes: %v", n, len(p), err)
+		}
+	}
+	if !sender.IsBehind() {
+		t.Fatal("it has kept nothing, though nobody reads")
+	}
+	go func() {
+		if sender.CatchUp() == nil && !sender.IsBehind() {
+			sender.Close()
+		}
+	}()
+	if got, err := io.ReadAll(receiver); err != nil || !bytes.Equal(got, sent) {
+		t.Fatalf("%d of %d bytes: %v", len(got), len(sent), err)
+	}
+}
+
 // net/http ends a pending read with a deadline, and then reads on.
 func TestReadOutlivesItsDeadline(t *testing.T) {
 	l := listen(t, 1)

@@ -57,6 +57,11 @@ type Mesh struct {
 	conns   map[string]*conn
 	dialers map[string]dialer
 
+	unflushed struct {
+		sync.Mutex
+		conns []*conn
+	}
+
 	sentBytes, dropped atomic.Uint64
 }
 
@@ -68,19 +73,45 @@ func New(creds *pki.Credentials, self string, receive func(from string, envelope
 	return m
 }
 
-// Send queues an envelope, which the caller may no longer change. It never blocks: the envelope is
-// lost if the link is down or its queue is full.
+// Send is Queue and Flush.
 func (m *Mesh) Send(to string, envelope []byte) {
+	m.Queue(to, envelope)
+	m.Flush()
+}
+
+// Queue takes an envelope, which the caller may no longer change. It is lost if the link is down or its queue is full.
+// Queue makes no system call, so it suits a caller that holds a busy lock, and calls Flush once it has let that go.
+func (m *Mesh) Queue(to string, envelope []byte) {
 	m.mu.RLock()
 	c := m.conns[to]
 	m.mu.RUnlock()
 	if len(envelope) > MaxEnvelope {
 		m.log.Error("envelope over the link's limit", "peer", to, "bytes", len(envelope))
 	}
-	if c != nil && len(envelope) <= MaxEnvelope && c.enqueue(envelope) {
-		m.sentBytes.Add(uint64(len(envelope)))
-	} else {
+	var queued, isFirst bool
+	if c != nil && len(envelope) <= MaxEnvelope {
+		queued, isFirst = c.enqueue(envelope)
+	}
+	if !queued {
 		m.dropped.Add(1)
+		return
+	}
+	m.sentBytes.Add(uint64(len(envelope)))
+	if isFirst {
+		m.unflushed.Lock()
+		defer m.unflushed.Unlock()
+		m.unflushed.conns = append(m.unflushed.conns, c)
+	}
+}
+
+// Flush sends what has been queued, in the order of the links' first envelopes. It never waits for a peer.
+func (m *Mesh) Flush() {
+	m.unflushed.Lock()
+	conns := m.unflushed.conns
+	m.unflushed.conns = nil
+	m.unflushed.Unlock()
+	for _, c := range conns {
+		c.flush()
 	}
 }
 
