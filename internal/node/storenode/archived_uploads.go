@@ -136,8 +136,7 @@ type archivedIncarnation struct {
 }
 
 func (l archivedIncarnation) Do(call func(s ingest.Store, now timeline.Instant) error) error {
-	defer wake(l.unflushed)
-	return l.do(func(core *store.Store, now timeline.Instant) error { return call(archivedCore{core, l.in}, now) })
+	return l.change(func(core *store.Store, now timeline.Instant) error { return call(archivedCore{core, l.in}, now) })
 }
 
 // archivedCore is the core as the adapter sees it. The core itself passes over every other call, as for any channel that it lacks.

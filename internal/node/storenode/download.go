@@ -83,6 +83,11 @@ func (d *download) End() error {
 	return own(d.stager.seal())
 }
 
+// hasBrought reports whether all of v's bytes have come, and their sync has been asked for. d may be nil.
+func (d *download) hasBrought(v outcome.Value) bool {
+	return d != nil && d.transfer.HasBrought(v.Digest) && !d.stager.inMemory && d.checker.Matches(v)
+}
+
 // await returns once the download is durable, if it is of v's bytes.
 func (d *download) await(ctx context.Context, v outcome.Value, silence time.Duration) (store.Location, error) {
 	digest, err := d.transfer.Wait(ctx, silence)

@@ -16,6 +16,14 @@ import (
 // Fetch implements store.Env. It joins the slot's stream from that peer, if there is one.
 func (l *incarnation) Fetch(f store.Fetch) {
 	joined := l.claimStream(f.Ref, f.From)
+	if joined.hasBrought(f.Value) {
+		l.arrivals.waiting = append(l.arrivals.waiting, arrival{f, joined})
+	} else {
+		l.fetchAside(f, joined)
+	}
+}
+
+func (l *incarnation) fetchAside(f store.Fetch, joined *download) {
 	l.node.fetches.Go(func() { l.fetch(f, joined) })
 }
 

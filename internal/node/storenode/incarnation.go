@@ -21,6 +21,10 @@ type incarnation struct {
 	writes  chan store.Write      // the core has one under way at most
 	streams map[streamKey]*stream // that no Fetch has claimed; under the voter's lock
 
+	// These are under that lock too.
+	arrivals  arrivals
+	hasQueued bool // envelopes, in this turn
+
 	ctx context.Context // ends, under the voter's lock, with the reason
 	end context.CancelCauseFunc
 
@@ -38,10 +42,18 @@ func (l *incarnation) do(call func(core *store.Store, now timeline.Instant) erro
 	return call(l.core, timeline.Now())
 }
 
-// tell is do for news that a core whose incarnation is over has no use for. A flush follows shortly.
+// change is do, and a flush follows shortly.
+func (l *incarnation) change(call func(core *store.Store, now timeline.Instant) error) error {
+	return l.do(func(core *store.Store, now timeline.Instant) error {
+		err := call(core, now)
+		l.flushSoon()
+		return err
+	})
+}
+
+// tell is change for news that a core whose incarnation is over has no use for.
 func (l *incarnation) tell(call func(core *store.Store, now timeline.Instant)) {
-	_ = l.do(func(core *store.Store, now timeline.Instant) error { call(core, now); return nil })
-	wake(l.unflushed)
+	_ = l.change(func(core *store.Store, now timeline.Instant) error { call(core, now); return nil })
 }
 
 // read asks the core a question. It works after the incarnation is over too, so that saved segments are
@@ -52,7 +64,7 @@ func (l *incarnation) read(ask func(core *store.Store, now timeline.Instant)) {
 	ask(l.core, timeline.Now())
 }
 
-// leave must be deferred, and ends a call of the core. One that panics may leave the core half changed, so it ends
+// leave must be deferred. It ends a call of the core, and then sends that call's envelopes. One that panics may leave the core half changed, so it ends
 // the process with the lock still held. The panic moves to a goroutine of its own, since net/http recovers from a handler's.
 func (l *incarnation) leave() {
 	if cause := recover(); cause != nil {
@@ -60,7 +72,13 @@ func (l *incarnation) leave() {
 		go func() { panic(fmt.Sprintf("in the store's core: %v\n\n%s", cause, stack)) }()
 		select {}
 	}
+	l.watchArrivals()
+	hasQueued := l.hasQueued
+	l.hasQueued = false
 	l.mu.Unlock()
+	if hasQueued {
+		l.node.mesh.Flush()
+	}
 }
 
 // awaitSync returns once all that the core has been told is durable.
@@ -69,7 +87,11 @@ func (l *incarnation) awaitSync() error {
 		return err
 	}
 	synced := make(chan struct{})
-	l.tell(func(core *store.Store, _ timeline.Instant) { core.AfterSync(func() { close(synced) }) })
+	_ = l.do(func(core *store.Store, now timeline.Instant) error { // writable has the same error
+		core.AfterSync(func() { close(synced) })
+		l.flush(now)
+		return nil
+	})
 	timeout := time.NewTimer(policy.SyncPatience)
 	defer timeout.Stop()
 	select {
@@ -96,7 +118,11 @@ func (l *incarnation) workAside(w store.Write) {
 	}
 }
 
-func (l *incarnation) Send(to string, envelope []byte)   { l.node.mesh.Send(to, envelope) }
+func (l *incarnation) Send(to string, envelope []byte) {
+	l.node.mesh.Queue(to, envelope)
+	l.hasQueued = true
+}
+
 func (l *incarnation) Write(w store.Write)               { l.writes <- w }
 func (l *incarnation) ReadLedger(e store.Excerpt) []byte { return l.disk.Read(e) }
 func (l *incarnation) Release(inUse map[uint32]bool)     { l.node.media.Release(inUse) }

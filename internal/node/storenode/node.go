@@ -203,7 +203,6 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	workers.Go(func() { n.voter.keepDisk(ctx) })
 	workers.Go(func() { n.keepTrunks(ctx) })
 	workers.Go(func() { n.keepForsaking(ctx) })
-	workers.Go(func() { n.keepReserves(ctx) })
 	workers.Go(func() { n.keepUsingLulls(ctx) })
 	workers.Go(func() { n.keepPartialUploads(ctx) })
 	workers.Go(func() { n.keepHandingOver(ctx) })
@@ -247,8 +246,8 @@ func (n *node) receive(from string, envelope []byte) {
 	opened, err := store.OpenEnvelope(from, envelope)
 	for more := true; more && err == nil; {
 		err = l.do(func(core *store.Store, now timeline.Instant) (err error) {
-			defer core.Flush(now)
 			more, err = core.Hear(opened, now)
+			l.flush(now)
 			return err
 		})
 	}

@@ -1,7 +1,6 @@
 package storenode
 
 import (
-	"context"
 	"slices"
 	"sync"
 
@@ -37,18 +36,7 @@ func (all *reserves) add(r reserve) {
 	all.waiting = append(all.waiting, r)
 }
 
-// keepReserves settles reserves until ctx ends. An upload that is still waiting then loses its connection.
-func (n *node) keepReserves(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-n.ticks.next():
-			n.settleReserves()
-		}
-	}
-}
-
+// settleReserves follows each tick. An upload that is still waiting when the store stops loses its connection.
 func (n *node) settleReserves() {
 	all := &n.reserves
 	all.mu.Lock()

@@ -148,6 +148,17 @@ func TestDifferingBytesCrossAsTheyAreMadeAndOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestAStreamedCopyIsNotHeldBeforeItsSync(t *testing.T) {
+	_, receiver, segment, finish := afterDifferingCopies(t)
+	whole := slices.Concat(segment.Chunks(2)...)
+	path, release := receiver.copyPath(segment.Slot)+"?digest="+outcome.DigestOf(whole).String(), receiver.mediaFault.hang(t)
+	finish()
+	time.Sleep(200 * time.Millisecond) // time for a fetch that does not wait
+	receiver.expect(http.StatusNotFound, "", receiver.get(path))
+	release()
+	receiver.awaitState(segment.Slot, "media")
+}
+
 // The sender's first try is the one that is streamed, and its second the one that it offers.
 func TestAStreamOfOtherBytesIsNotUsed(t *testing.T) {
 	sender, receiver, segment, finish := afterDifferingCopies(t)

@@ -57,6 +57,8 @@ func (l *incarnation) tellEach(count int, call func(core *store.Store, i int, no
 		if l.ctx.Err() == nil {
 			call(core, i, now)
 		}
+		if i == count-1 {
+			l.flushSoon()
+		}
 	})
-	wake(l.unflushed)
 }

@@ -76,8 +76,7 @@ func (h ingestHost) purposeOf(ref store.Ref) medialog.Purpose {
 type ingestIncarnation struct{ *incarnation }
 
 func (l ingestIncarnation) Do(call func(s ingest.Store, now timeline.Instant) error) error {
-	defer wake(l.unflushed)
-	return l.do(func(core *store.Store, now timeline.Instant) error { return call(core, now) })
+	return l.change(func(core *store.Store, now timeline.Instant) error { return call(core, now) })
 }
 
 // upload takes a copy from this site's encoder to the media log, where peers may read it as it grows.

@@ -17,6 +17,8 @@ type uploadBatch struct {
 	ended  []*streamed
 }
 
+func (b *uploadBatch) isEmpty() bool { return len(b.sealed)+len(b.ended) == 0 }
+
 // seal starts a complete copy's sync, and leaves the wait for later.
 func (b *uploadBatch) seal(c reserve) {
 	c.makeDigest()
@@ -32,12 +34,36 @@ func (b *uploadBatch) seal(c reserve) {
 func (s *uploadStream) keepSaving() {
 	defer close(s.toAnswer)
 	for batch := range s.toSave {
-		for _, c := range batch.sealed {
+		for !batch.isEmpty() {
+			if len(batch.sealed) == 0 {
+				s.toAnswer <- batch.ended
+				break
+			}
+			_, _ = batch.sealed[0].Commit() // saveSettled gets the same answer
+			var saved []*streamed
+			s.voter.inOneFlush(func() { saved = s.saveSettled(&batch) })
+			if len(saved) > 0 {
+				s.toAnswer <- saved
+			}
+		}
+	}
+}
+
+// saveSettled gives the core the copies whose sync has ended, of a batch and of those that are in line behind it.
+// It returns the uploads of the batches that it has finished, and leaves the rest of the next in b.
+func (s *uploadStream) saveSettled(b *uploadBatch) (ended []*streamed) {
+	for inLine := len(s.toSave); ; inLine-- {
+		for ; len(b.sealed) > 0; b.sealed = b.sealed[1:] {
+			c := b.sealed[0]
+			if !c.IsSettled() {
+				return ended
+			}
 			c.done(c.Commit())
 		}
-		if len(batch.ended) > 0 {
-			s.toAnswer <- batch.ended
+		if ended, *b = append(ended, b.ended...), (uploadBatch{}); inLine == 0 {
+			return ended
 		}
+		*b = <-s.toSave
 	}
 }
 

@@ -202,7 +202,7 @@ func (s *uploadStream) endBatch() {
 			}
 		}
 	}
-	if len(s.gathered.sealed)+len(s.gathered.ended) > 0 {
+	if !s.gathered.isEmpty() {
 		s.toSave <- s.gathered
 		s.gathered = uploadBatch{}
 	}

@@ -30,6 +30,7 @@ type voter struct {
 	folder    disk.Folder
 	restored  bool // until a write has recorded it
 	unflushed chan struct{}
+	batches   atomic.Int32 // that are under way; see inOneFlush
 
 	mu          timedMutex // around every call of a core, and every change of the lineup
 	incarnation atomic.Pointer[incarnation]
@@ -144,6 +145,7 @@ func (v *voter) keepTime(ctx context.Context) {
 	ticker := time.NewTicker(store.TickEvery)
 	defer ticker.Stop()
 	processors := newSaturation(timeline.Mono())
+	var lastFlush time.Duration
 	for {
 		select {
 		case <-ctx.Done():
@@ -152,10 +154,12 @@ func (v *voter) keepTime(ctx context.Context) {
 			// Ticks measure running time, so one waits its turn behind what has come from the network.
 			runtime.Gosched()
 			v.tick(processors.look(timeline.Mono()))
+			v.node.settleReserves()
 			v.node.ticks.announce()
 		case <-v.unflushed:
-			_ = v.current().do(func(core *store.Store, now timeline.Instant) error { core.Flush(now); return nil })
-			time.Sleep(policy.FlushSpacing)
+			time.Sleep(lastFlush + policy.FlushSpacing - timeline.Mono())
+			v.current().flushNow()
+			lastFlush = timeline.Mono()
 		}
 	}
 }

@@ -98,6 +98,9 @@ func (g *Group) HasEnded(write uint64) bool { return write <= g.ended }
 // NeedsWrite reports whether the batch that is gathering has anything for the disk.
 func (g *Group) NeedsWrite() bool { return len(g.Records) > 0 || g.CheckpointDue || g.switchDue() }
 
+// IsAwaited reports whether anything waits for the batch that is gathering.
+func (g *Group) IsAwaited() bool { return len(g.next.Waiters)+len(g.next.Freed) > 0 }
+
 // Skip ends a batch that needs no write.
 func (g *Group) Skip() Batch {
 	done := g.next

@@ -60,12 +60,19 @@ type batch struct {
 	err  error
 }
 
-// await reports whether the sync has ended, by the deadline or before the call.
-func (b *batch) await(deadline time.Time) bool {
+func (b *batch) isDone() bool {
 	select {
 	case <-b.done:
 		return true
 	default:
+		return false
+	}
+}
+
+// await reports whether the sync has ended, by the deadline or before the call.
+func (b *batch) await(deadline time.Time) bool {
+	if b.isDone() || !time.Now().Before(deadline) {
+		return b.isDone()
 	}
 	select {
 	case <-b.done:
@@ -190,6 +197,11 @@ func (c *Copy) Commit() (Location, error) {
 		return Location{}, c.batch.err
 	}
 	return c.at, nil
+}
+
+// IsSettled reports whether Commit would return at once. Any goroutine may call either on a sealed copy.
+func (c *Copy) IsSettled() bool {
+	return c.batch != nil && (c.batch.isDone() || time.Since(c.sealedAt) >= policy.HungDisk)
 }
 
 // Close lets the copy's files go, unless the core names them in Release.

@@ -67,6 +67,11 @@ func (x *Transfer) Wait(ctx context.Context, silence time.Duration) (outcome.Dig
 	return x.digest, x.err
 }
 
+// HasBrought reports whether Wait would return that digest at once.
+func (x *Transfer) HasBrought(digest outcome.Digest) bool {
+	return x.over() && x.err == nil && x.digest == digest
+}
+
 // Cancel ends the transfer, if it is still under way. It waits for a call of the Sink that has begun.
 func (x *Transfer) Cancel() { x.abandon(errCancelled) }
 
