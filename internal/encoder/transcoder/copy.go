@@ -31,6 +31,10 @@ func (f *feed) startsSegment(key timeline.PTS) bool {
 	return isAtStart(key) || frameAt(f.keyframes[0]) == before && !slices.ContainsFunc(f.keyframes, isAtStart)
 }
 
+func (r *Run) copies() bool {
+	return slices.ContainsFunc(r.outputs, func(o *output) bool { return o.cutter.track.Copy })
+}
+
 // copyOptions are those of a copied output. Sound's init segment is made from its first frame.
 func (o *output) copyOptions() string {
 	if o.cutter.track.Kind == config.Audio {

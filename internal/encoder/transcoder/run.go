@@ -199,7 +199,7 @@ func (r *Run) write(u mpegts.Unit) {
 	if r.firstWritten == nil {
 		r.firstWritten = new(u.PTS)
 	}
-	u = u.WithoutShape().WithoutFlawedSEI()
+	u = u.WithoutShape().WithUsableSEI(r.copies())
 	u.Stream = &r.listed
 	r.process.Write(r.muxer.AppendUnit(r.unsent, u, keyTicks-r.key))
 	r.unsent = nil

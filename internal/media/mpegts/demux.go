@@ -90,6 +90,7 @@ type pid struct {
 	former   *pid
 	pictures *pictures // nil for a stream of another kind
 	aac      AAC
+	newest   [2]Unit // that have ended, in order
 }
 
 // endsUnit reports whether nothing more of the unit under way is to come. One that states no length shows that
@@ -109,10 +110,6 @@ func precedesSplice(p []byte) bool {
 	at := 6 + clockSize*bits.OnesCount8(p[5]&clocks)
 	return p[3]&0x20 != 0 && at <= 4+int(p[4]) && p[5]&countdown != 0 && p[at] == 0
 }
-
-// restartsAt reports whether a packet's counter may have started anew with no flag, as it does in each file of a segmenter. That is
-// believed only of a stream whose every unit has timestamps, since nothing else would show that one is missing.
-func (state *pid) restartsAt(packet []byte) bool { return packet[3]&15 == 0 && !state.untimed }
 
 // Write takes the next bytes. It never fails.
 func (d *Demuxer) Write(p []byte) (int, error) {
@@ -208,7 +205,7 @@ func payloadOf(packet []byte) []byte {
 }
 
 func (d *Demuxer) lose(state *pid) {
-	state.open, state.body = false, nil
+	state.open, state.body, state.newest = false, nil, [2]Unit{}
 	if state.pictures != nil {
 		state.pictures.headers, state.pictures.recent = nil, recent{}
 	}
@@ -294,13 +291,8 @@ func (d *Demuxer) finish(state *pid) {
 		return
 	}
 	state.open, state.body = false, nil
-	u, fields := Unit{Stream: state.stream, Data: pes[9+int(pes[8]):], id: pes[3]}, pes[9:9+int(pes[8])]
-	if u.Timed = pes[7]&0x80 != 0 && len(fields) >= 5; u.Timed {
-		u.PTS, u.DTS = timestamp(fields), timestamp(fields)
-		if pes[7]&0x40 != 0 && len(fields) >= 10 {
-			u.DTS = timestamp(fields[5:])
-		}
-	}
+	u := unitOf(state.stream, pes)
+	state.newest = [...]Unit{state.newest[1], u}
 	if state.stream.Kind == Cues {
 		d.cue(state.stream, u.Data)
 		return
@@ -317,6 +309,21 @@ func (d *Demuxer) finish(state *pid) {
 	if state.untimed = state.untimed || !u.Timed || !ready; ready {
 		d.report(event{Unit: u})
 	}
+}
+
+// unitOf reads a PES packet, of which only the header need have come.
+func unitOf(s *Stream, pes []byte) Unit {
+	if !hasHeader(pes) {
+		return Unit{Stream: s}
+	}
+	u, fields := Unit{Stream: s, Data: pes[9+int(pes[8]):], id: pes[3]}, pes[9:9+int(pes[8])]
+	if u.Timed = pes[7]&0x80 != 0 && len(fields) >= 5; u.Timed {
+		u.PTS, u.DTS = timestamp(fields), timestamp(fields)
+		if pes[7]&0x40 != 0 && len(fields) >= 10 {
+			u.DTS = timestamp(fields[5:])
+		}
+	}
+	return u
 }
 
 func timestamp(b []byte) timeline.PTS {

@@ -159,17 +159,20 @@ func TestCountersThatRestartBetweenUnitsAreALossOnlyIfTimestampsCouldHideOne(t *
 	for name, c := range map[string]struct {
 		untimed          bool
 		cut, next, wants int
+		skipped          timeline.PTS
 	}{
-		"a restart":              {},
-		"a jump to another":      {next: 9, wants: 1},
-		"a unit that is cut off": {cut: PacketSize, wants: 1},
-		"a stream with untimed":  {untimed: true, wants: 1},
+		"a restart":               {},
+		"a jump to another":       {next: 9},
+		"a jump over a picture":   {next: 9, skipped: 3600, wants: 1},
+		"a jump within a picture": {next: 5, cut: PacketSize, wants: 1},
+		"a unit that is cut off":  {cut: PacketSize, wants: 1},
+		"a stream with untimed":   {untimed: true, wants: 1},
 	} {
 		var m Muxer
 		stream := m.AppendUnit(m.AppendTables(nil, []*Stream{video}), Unit{Stream: video, Timed: !c.untimed, Data: picture}, 0)
 		stream = m.AppendUnit(stream, Unit{Stream: video, Timed: true, PTS: 3600, DTS: 3600, Data: picture}, 0)
 		m.counters[video.PID] = byte(c.next)
-		stream = m.AppendUnit(stream[:len(stream)-c.cut], Unit{Stream: video, Timed: true, PTS: 7200, DTS: 7200, Data: picture}, 0)
+		stream = m.AppendUnit(stream[:len(stream)-c.cut], Unit{Stream: video, Timed: true, PTS: 7200, DTS: 7200, Data: picture}, c.skipped)
 		losses := 0
 		d := Demuxer{OnLoss: func(*Stream) { losses++ }}
 		if _, _ = d.Write(stream); losses != c.wants {

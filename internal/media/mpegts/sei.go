@@ -8,6 +8,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
 	"lockstep/internal/media/bitstream"
+	"lockstep/internal/media/nal"
 )
 
 // seiMessage returns a reader at the start of the first message of a kind, if some SEI messages have one.
@@ -57,33 +58,60 @@ func (u Unit) PreferredTransfer() (transfer int, starts bool) {
 	return transfer, starts
 }
 
-// WithoutFlawedSEI returns an HEVC unit without the SEI whose messages do not fit it. No picture needs those, but ffmpeg, which is
-// told to end at any error, would end at each.
-func (u Unit) WithoutFlawedSEI() Unit {
-	isFlawed := func(nal []byte) bool {
-		if len(nal) < 2 {
-			return false
-		}
-		kind := h265.NALUType(nal[0] >> 1)
-		return (kind == h265.NALUType_PREFIX_SEI_NUT || kind == h265.NALUType_SUFFIX_SEI_NUT) && !fitsMessages(nal[2:])
-	}
+// seiKinds has the HEVC messages in which ffmpeg checks the size, and those that decoding depends on.
+var seiKinds = map[int]struct {
+	leastSize int
+	decodes   bool
+}{
+	1:   {0, true},   // picture timing, which tells fields from frames
+	4:   {3, false},  // registered user data
+	5:   {16, false}, // unregistered user data
+	6:   {2, true},   // recovery point
+	129: {2, true},   // active parameter sets
+	132: {1, true},   // the decoded picture's hash
+	137: {24, false}, // mastering display
+	144: {4, false},  // content light level
+	147: {1, false},  // alternative transfer
+	148: {8, false},  // ambient light
+}
+
+// WithUsableSEI returns an HEVC unit without the SEI messages at which ffmpeg, which is told to end at any error, might end. What it
+// refuses differs between versions, so it gets only those that decoding depends on. If the pictures are copied it gets all that are whole.
+func (u Unit) WithUsableSEI(isCopied bool) Unit {
 	if !u.Stream.IsHEVC() {
 		return u
 	}
-	// The last may go on in the next unit, so it is not judged.
-	pieces := bytes.Split(u.Data, startCode)
-	if last := len(pieces) - 1; last > 1 && slices.ContainsFunc(pieces[1:last], isFlawed) {
-		u.Data = bytes.Join(slices.Concat(pieces[:1], slices.DeleteFunc(pieces[1:last], isFlawed), pieces[last:]), startCode)
+	pieces, isChanged := bytes.Split(u.Data, startCode), false
+	for i := len(pieces) - 2; i > 0; i-- { // the last may go on in the next unit, so it is not judged
+		if len(pieces[i]) < 2 {
+			continue
+		}
+		if kind := h265.NALUType(pieces[i][0] >> 1); kind != h265.NALUType_PREFIX_SEI_NUT && kind != h265.NALUType_SUFFIX_SEI_NUT {
+			continue
+		}
+		switch usable, isAll := usableMessages(pieces[i][2:], isCopied); {
+		case len(usable) == 0:
+			pieces, isChanged = slices.Delete(pieces, i, i+1), true
+		case !isAll:
+			w := nal.Begin(nil, pieces[i][0])
+			w.Bytes(slices.Concat(pieces[i][1:2], usable))
+			pieces[i], isChanged = w.End()[nal.LengthSize:], true
+		}
+	}
+	if isChanged {
+		u.Data = bytes.Join(pieces, startCode)
 	}
 	return u
 }
 
-// fitsMessages reports whether an SEI's payload is whole messages, and then its stop bit.
-func fitsMessages(escaped []byte) bool {
+// usableMessages returns those of an SEI's payload, unescaped. There are none unless that is whole messages, and then its stop bit.
+func usableMessages(escaped []byte, isCopied bool) (usable []byte, isAll bool) {
 	const more, stop = 255, 0x80
-	rest := h264.EmulationPreventionRemove(bytes.TrimRight(escaped, "\x00"))
+	all := h264.EmulationPreventionRemove(bytes.TrimRight(escaped, "\x00"))
+	rest := all
 	for len(rest) > 1 {
 		var kind, size int
+		message := rest
 		for _, field := range []*int{&kind, &size} {
 			for b := more; b == more && len(rest) > 0; rest = rest[1:] {
 				b = int(rest[0])
@@ -91,6 +119,12 @@ func fitsMessages(escaped []byte) bool {
 			}
 		}
 		rest = rest[min(size, len(rest)):]
+		if known := seiKinds[kind]; size >= known.leastSize && (known.decodes || isCopied) {
+			usable = append(usable, message[:len(message)-len(rest)]...)
+		}
 	}
-	return len(rest) == 1 && rest[0] == stop
+	if len(rest) != 1 || rest[0] != stop {
+		return nil, false
+	}
+	return usable, len(usable) == len(all)-1
 }
