@@ -71,6 +71,6 @@ Until the version gate opens no move is recorded, so a moved push can leak as it
 
 **What it does not cover.** A lead of under 0.25 s counts as none. A picture that was sent before a blackout and held up may air before it.
 After a feed has been under 2 s late, the channel's own time trails it for a while. An end "at once" is then early by as much, which was up to 0.5 s in 600 seeded histories.
-A feed that catches up with no room recorded, because it began late or was late for over ten minutes, is covered only from the next decision on. That takes some tenths of a second, or until two sites are back.
+A feed that catches up with no room recorded, because it began late or was late for over ten minutes, was covered only from the next decision on. Its encoders [now wait for that](catching-up-outruns-a-blackout.md).
 
 **Tests.** Those of `transcoder/blackouts_test.go` now go by the clock too, and allow no lost picture but for a hole. `TestABlackoutAlsoHidesTheSlotsToWhichItsPicturesAreMoved` is the store's.

@@ -119,6 +119,9 @@ func (f *feed) setClock() {
 		return
 	}
 	c.anchor, c.reading = usable[0], f.place(c.lastDTS, usable[0])
+	if f.isObserved() {
+		f.follower.NoteLeap(f.which, c.anchor, f.cfg)
+	}
 	if n := f.cfg.Segment.Into(c.reading); n > c.reached {
 		c.reached = n
 		f.release()

@@ -171,11 +171,7 @@ func (c *cutter) send(n timeline.Slot, s uploader.Segment) {
 	if f.replay != nil && (s.State != uploader.Complete || !f.replay.wanted[c.index].Has(n)) {
 		return // its slots are pending already, and no viewer waits for their first frames
 	}
-	c.run.emit(func() {
-		if c.out.Put(n, s, f.now.Mono); s.State == uploader.Complete {
-			f.unaired.noteMade(f, c.index, n)
-		}
-	})
+	c.run.emit(func() { f.upload(made{f, c.out, c.index, n, s}) })
 }
 
 // giveUp closes some of the slots that are pending as short. They lack their last frame at least, so no store takes them for complete.

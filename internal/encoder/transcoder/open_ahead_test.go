@@ -28,24 +28,3 @@ func TestAChannelThatIsAheadAirsAllThatCameBeforeItsEnd(t *testing.T) {
 		})
 	}
 }
-
-// The voters have left no room for it to catch up, so they hide more only once they have seen it do so.
-func TestAFeedThatBeganLateAirsNothingOfABlackoutAsItCatchesUp(t *testing.T) {
-	t.Parallel()
-	const end, late = 8, 3 * perSlot
-	for _, catchesUpAt := range []int{(end - 5) * perSlot, end*perSlot - 10} {
-		w := watch(newReconnects(t, false))
-		w.goesByClock = true
-		w.blackOut(2, end)
-		w.send(catchesUpAt)
-		w.burst(late)
-		w.send(8 * perSlot)
-		if catchesUpAt < (end-1)*perSlot {
-			w.expectHidden(0)
-		} else if leaked := w.leaked(0); len(leaked) > late {
-			t.Errorf("more than the bug explains is shown: %v", inRanges(leaked))
-		} else if len(leaked) > 0 {
-			openbug.Expect(t, "catching-up-outruns-a-blackout", "outside the blackout").Errorf("%d pictures air outside the blackout", len(leaked))
-		}
-	}
-}

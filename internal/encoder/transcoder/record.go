@@ -265,8 +265,19 @@ func (rec *recorder) setAnchors(s *stretch, anchors []anchor.Anchor) {
 	s.anchors, s.moved, rec.feed.unaired.reviewAt = anchors, 0, 0 // the voters record how far their anchors move it
 	for _, p := range rec.pieces {
 		if p.stretch == s {
+			p.leaveIfDisplaced()
 			p.place(rec.feed.cfg)
 		}
 	}
 	rec.isIndexed, rec.dueAt = false, 0
+}
+
+// leaveIfDisplaced keeps in files a piece that an earlier process had placed, if another series now puts it well before that.
+// Those slots may have aired other pictures, so nothing else would.
+func (p *piece) leaveIfDisplaced() {
+	was, anchors := p.label.Anchor, p.stretch.anchors
+	isPlacedAnew := p.closedAt == 0 && was.Series != 0 && len(anchors) > 0 && anchors[0].Series != was.Series
+	if isPlacedAnew && mpegts.Between(anchors[0].Offset, was.Offset) > leap {
+		p.label.Left = true
+	}
 }

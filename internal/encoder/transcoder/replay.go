@@ -172,6 +172,9 @@ func (t *Transcoder) replayFrom(rec *recorder, s *stretch, from, until timeline.
 			lead.begin(&one.label)
 		}
 	}
+	if t.awaitsMove(p) {
+		return false
+	}
 	for i := range s.owed {
 		p.wanted[i] = s.owed[i].Intersect(span.Range(p.from, p.until))
 	}

@@ -169,6 +169,7 @@ func (t *Transcoder) followVoters() {
 	for _, f := range t.feeds {
 		f.startReading()
 	}
+	t.uploadKeptBack()
 	switched := t.takeSwitches()
 	for _, f := range t.all() {
 		anchored := f.takeAnchors()

@@ -36,6 +36,7 @@ type unaired struct {
 	settled   trackSlots // made here, or on air
 	lost      trackSlots // gaps, by the stores' word
 	madeFrom  [2]slots   // by input: those of which this site has made any track
+	keptBack  []made     // see upload
 	reviewAt  time.Duration
 
 	awaitsStart bool // as of the last review; see start.go

@@ -25,6 +25,8 @@ func TestGainsRoomAndMovesAreReadAsWritten(t *testing.T) {
 	moves := Moves{{From: 4, Later: 3}, {From: 9, Sooner: 1}}
 	expectReadAsWritten(t, Report{{TimeBase: 1, Gained: 5 * time.Second}, {TimeBase: 2, Gained: time.Second, Join: Join{Free: 7}}}, (*Report).Code)
 	expectReadAsWritten(t, Answer{Number: 1, Moves: moves}, (*Answer).Code)
+	expectReadAsWritten(t, Report{{Unrecorded: moves[0]}}, (*Report).Code)
+	expectReadAsWritten(t, Answer{Number: 1, Clocks: time.Hour}, (*Answer).Code)
 	expectReadAsWritten(t, *Decision{Number: 1, Moves: moves}.Notice(), (*Message).Code)
 	expectReadAsWritten(t, Decision{Number: 1, Room: time.Second}, (*Decision).code)
 }

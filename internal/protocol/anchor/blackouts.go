@@ -69,13 +69,13 @@ func (all Moves) with(m Move) Moves {
 	return newest(all, maxMoves)
 }
 
-func (all *Moves) code(c *codec.Coder) {
-	codeList(c, all, maxMoves, func(c *codec.Coder, m *Move) {
-		codec.Int(c, &m.From)
-		codec.Int(c, &m.Sooner)
-		codec.Int(c, &m.Later)
-		c.Check(m.From >= 0 && m.Sooner >= 0 && m.Later >= 0, "a move is negative")
-	})
+func (all *Moves) code(c *codec.Coder) { codeList(c, all, maxMoves, codeMove) }
+
+func codeMove(c *codec.Coder, m *Move) {
+	codec.Int(c, &m.From)
+	codec.Int(c, &m.Sooner)
+	codec.Int(c, &m.Later)
+	c.Check(m.From >= 0 && m.Sooner >= 0 && m.Later >= 0, "a move is negative")
 }
 
 func (m Move) covers(other Move) bool { return m.Sooner >= other.Sooner && m.Later >= other.Later }

@@ -21,7 +21,7 @@ type Report [Inputs]Observation
 
 // Observation describes an input's present time base at one site. No host's wall clock has a part in it.
 type Observation struct {
-	// TimeBase is the encoder's own name for it. It is 0 until a picture has come, and then so is all the rest but Held.
+	// TimeBase is the encoder's own name for it. It is 0 until a picture has come, and then so is all the rest but Held and Unrecorded.
 	TimeBase uint64
 	Jumped   bool         // the encoder had another before it, so the feed's timing changed at First
 	Series   uint64       // of the anchors that the encoder has been given for it, or 0; so a store that restarts need not judge again
@@ -43,6 +43,8 @@ type Observation struct {
 	Join   Join // while it has no anchor
 	// Gained is by how much Now has leapt ahead as the time base caught up. It falls again as the feed gets late.
 	Gained time.Duration
+	// Unrecorded is zero, or a move that the pictures of either input need. Only the primary's has it. See leaps.go.
+	Unrecorded Move
 }
 
 func (o *Observation) lags() bool { return o.Behind > 0 }
@@ -63,6 +65,8 @@ type Answer struct {
 	// Missed is how many of those pushes, from the oldest, another site may have aired by anchors that this one never had.
 	Missed [Inputs]int64
 	Moves  Moves
+	// Clocks is Now less the channel's lead on the hosts' clocks, or 0 if the voters record no moves.
+	Clocks time.Duration
 }
 
 // Placement is the part of an Answer about one input.
@@ -93,7 +97,8 @@ func (o *Observation) code(c *codec.Coder) {
 	codec.Int(c, &o.Silent)
 	c.Check(o.Silent >= 0, "an input's silence is negative")
 	o.Selection.code(c)
-	hasBehind := c.Reading() || o.lags() || o.Join.isStated() || o.Gained > 0
+	hasGained := o.Gained > 0 || o.Unrecorded != Move{}
+	hasBehind := c.Reading() || o.lags() || o.Join.isStated() || hasGained
 	if c.Later() && (hasBehind || len(o.Marks) > 0 || o.Faults != Faults{} || o.Held > 0) {
 		o.Marks.code(c)
 		o.Faults.code(c)
@@ -106,12 +111,15 @@ func (o *Observation) code(c *codec.Coder) {
 		codec.Int(c, &o.Behind)
 		c.Check(o.Behind >= 0, "an input is behind by a negative time")
 	}
-	if c.Later() && (c.Reading() || o.Join.isStated() || o.Gained > 0) {
-		o.Join.code(c, o.Gained > 0)
+	if c.Later() && (c.Reading() || o.Join.isStated() || hasGained) {
+		o.Join.code(c, hasGained)
 	}
-	if c.Later() && (c.Reading() || o.Gained > 0) {
+	if c.Later() && (c.Reading() || hasGained) {
 		codec.Int(c, &o.Gained)
 		c.Check(0 <= o.Gained && o.Gained <= mostAhead, "an input has gained a negative time, or too much")
+	}
+	if c.Later() && (c.Reading() || o.Unrecorded != Move{}) {
+		codeMove(c, &o.Unrecorded)
 	}
 }
 
@@ -127,7 +135,8 @@ func (a *Answer) Code(c *codec.Coder) {
 		p.Selection.code(c)
 	}
 	a.Switches.code(c)
-	hasReplaced := c.Reading() || len(a.Replaced[Primary])+len(a.Replaced[Backup]) > 0 || a.Missed != [Inputs]int64{} || len(a.Moves) > 0
+	hasMoves := c.Reading() || len(a.Moves) > 0 || a.Clocks != 0
+	hasReplaced := hasMoves || len(a.Replaced[Primary])+len(a.Replaced[Backup]) > 0 || a.Missed != [Inputs]int64{}
 	if c.Later() && (hasReplaced || a.Alone || a.Waits != [Inputs]bool{}) {
 		for i := range a.Waits {
 			codec.Bool(c, &a.Waits[i])
@@ -142,8 +151,11 @@ func (a *Answer) Code(c *codec.Coder) {
 			codec.Int(c, &a.Missed[i])
 		}
 	}
-	if c.Later() && (c.Reading() || len(a.Moves) > 0) {
+	if c.Later() && hasMoves {
 		a.Moves.code(c)
+	}
+	if c.Later() && (c.Reading() || a.Clocks != 0) {
+		codec.Int(c, &a.Clocks)
 	}
 }
 

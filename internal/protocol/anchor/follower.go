@@ -24,6 +24,8 @@ type Follower struct {
 	answeredAt time.Duration
 	// staleUntil is when answers count again after a silence. The first may be to reports that waited through it.
 	staleUntil time.Duration
+	clocks     clocks
+	unrecorded Move // see leaps.go
 }
 
 type followed struct {
@@ -176,6 +178,7 @@ func (f *Follower) Report(now time.Duration) *Report {
 			r[i].Join = in.join
 		}
 	}
+	r[Primary].Unrecorded = f.unrecorded
 	return &r
 }
 
@@ -188,6 +191,9 @@ func (f *Follower) Hear(a *Answer, now time.Duration) {
 		f.staleUntil = now + answerLasts
 	}
 	f.answer, f.answeredAt = a, now
+	if f.clocks.hear(a, now); a.Moves.cover(f.unrecorded) {
+		f.unrecorded = Move{}
+	}
 	for i, p := range a.Inputs {
 		f.inputs[i].unread = stopwatch{}
 		if p.TimeBase == f.inputs[i].base.id {

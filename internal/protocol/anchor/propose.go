@@ -84,8 +84,8 @@ func (v *Voter) propose(s *Scene) *Decision {
 		changed = changed || anchored || selected
 	}
 	switched, madeRoom := v.proposeSwitch(&next, words, s), v.proposeRoom(&next, s)
-	moved := v.proposeMove(&next, words[v.active(s)], s)
-	if !changed && !switched && !madeRoom && !moved {
+	asked, moved := v.proposeAsked(&next, s), v.proposeMove(&next, words[v.active(s)], s)
+	if !changed && !switched && !madeRoom && !asked && !moved {
 		return nil
 	}
 	proposal := next

@@ -21,10 +21,11 @@ type timeBase struct {
 	best     [2]time.Duration // the greatest lead in this window, and in the one before
 	usual    time.Duration    // follows those; after the first two windows, no faster than a clock drifts
 	gained   time.Duration    // how much of that has come at once, as the feed caught up
+	leap     leap
 }
 
 func newTimeBase(id uint64, dts timeline.PTS, now time.Duration) timeBase {
-	return timeBase{id: id, first: dts, last: dts, beganAt: now, lastAt: now, windowAt: now}
+	return timeBase{id: id, first: dts, last: dts, beganAt: now, lastAt: now, windowAt: now, leap: leap{at: now}}
 }
 
 // jumps reports whether a picture's timestamp is neither the next, nor where a silence would have brought it.
@@ -57,6 +58,7 @@ func (b *timeBase) take(dts, pts timeline.PTS, now time.Duration) {
 	b.step = between(b.last, dts)
 	b.lead += b.step - (now - b.lastAt)
 	b.last, b.shown, b.lastAt = dts, pts, now
+	b.noteLeap()
 	if now-b.windowAt >= window {
 		b.usual = slewed(b.usual, b.best[0], window)
 		b.windowAt = now

@@ -258,6 +258,9 @@ func (v *Voter) Answer(s *Scene) *Answer {
 	}
 	a := &Answer{Number: v.decision.Number, Now: v.channelTime(s), Switches: v.decision.Switches, Moves: v.decision.Moves}
 	a.Alone = s.Live == 0 && s.Channel.Feed.IsPushed()
+	if s.Accounted {
+		a.Clocks = a.Now - v.lead(s)
+	}
 	for i := range Inputs {
 		a.Inputs[i].Selection, a.Waits[i] = v.decision.Selections[i], v.inputs[i].waits
 		if !v.hasUnknownSeries(i) && !v.awaitsFirstDecision(i, s) {
