@@ -64,6 +64,8 @@ type Log struct {
 	fileSize  int64
 	opened    opened
 
+	prefetched prefetched
+
 	wakeWriter, wakeKeeper, stop chan struct{}
 	workers                      sync.WaitGroup
 	measuring                    sync.Mutex // keeps an old measurement from replacing a newer one

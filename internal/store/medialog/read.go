@@ -29,16 +29,16 @@ func (l *Log) ReadRecent(segment []byte, at Location, want outcome.Value) bool {
 
 // Read fills segment, which has the Value's size, from the disk, and verifies it.
 func (l *Log) Read(segment []byte, at Location, want outcome.Value) error {
-	return l.read(segment, at, want, disk.Reader.ReadAt)
+	return l.read(segment, at, want, l.readCached)
 }
 
 // Check is Read, but from the device even if the host's cache has the bytes.
 func (l *Log) Check(segment []byte, at Location, want outcome.Value) error {
-	return l.read(segment, at, want, disk.Reader.ReadDeviceAt)
+	return l.read(segment, at, want, l.readDevice)
 }
 
-func (l *Log) read(segment []byte, at Location, want outcome.Value, read fileRead) error {
-	err := gatherNear(segment, at.File, at.Offset, l.readBy(read))
+func (l *Log) read(segment []byte, at Location, want outcome.Value, read readAt) error {
+	err := gatherNear(segment, at.File, at.Offset, read)
 	switch {
 	case blamesFile(err):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
@@ -48,8 +48,9 @@ func (l *Log) read(segment []byte, at Location, want outcome.Value, read fileRea
 	return err
 }
 
-func (l *Log) readBy(how fileRead) readAt {
-	return func(p []byte, file, offset uint32) error { return l.readFile(p, file, offset, how) }
+// readDevice is a readAt that bypasses the host's cache.
+func (l *Log) readDevice(p []byte, file, offset uint32) error {
+	return l.readFile(p, file, offset, disk.Reader.ReadDeviceAt)
 }
 
 // blamesFile reports whether a read failed because of the file or its device. Those fail in many ways,

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lockstep/internal/base/buffers"
-	"lockstep/internal/base/disk"
 	"lockstep/internal/outcome"
 )
 
@@ -26,12 +25,12 @@ func (w *Wanted) start() uint32 { return w.At.Offset - w.Value.Size }
 
 // ReadTogether fills the small copies that lie close to others, with one read for each such group. It is only a
 // short cut: the rest, and any that fails, are left for Read, which tells whose fault it is.
-func (l *Log) ReadTogether(all []Wanted) { l.readTogether(all, disk.Reader.ReadAt) }
+func (l *Log) ReadTogether(all []Wanted) { l.readTogether(all, l.readCached) }
 
 // CheckTogether is the same for Check.
-func (l *Log) CheckTogether(all []Wanted) { l.readTogether(all, disk.Reader.ReadDeviceAt) }
+func (l *Log) CheckTogether(all []Wanted) { l.readTogether(all, l.readDevice) }
 
-func (l *Log) readTogether(all []Wanted, how fileRead) {
+func (l *Log) readTogether(all []Wanted, read readAt) {
 	small := make([]*Wanted, 0, len(all))
 	for i := range all {
 		if w := &all[i]; !w.Filled && isNear(len(w.Into), w.At.Offset) {
@@ -44,7 +43,7 @@ func (l *Log) readTogether(all []Wanted, how fileRead) {
 	for len(small) > 0 {
 		count, end := firstGroup(small)
 		if count > 1 {
-			l.readGroup(small[:count], end, l.readBy(how))
+			l.readGroup(small[:count], end, read)
 		}
 		small = small[count:]
 	}
