@@ -77,10 +77,17 @@ func (ch *channel) tell(s *peer, m wire.Message) {
 	if s == nil {
 		return
 	}
-	if len(s.out.Bodies) == 0 {
+	if !s.out.Urgent {
 		ch.p.owed = append(ch.p.owed, s)
 	}
 	s.out.Add(ch.topic, m)
+}
+
+// tellLater is tell for what no viewer waits for. It leaves with the next envelope, which is a heartbeat at the latest.
+func (ch *channel) tellLater(s *peer, m wire.Message) {
+	if s != nil {
+		s.out.AddUnhurried(ch.topic, m)
+	}
 }
 
 // informants returns whom to ask about the slots from n on.

@@ -23,6 +23,7 @@ const (
 type proxy struct {
 	*peer
 	heardAt   time.Duration
+	watchedAt time.Duration   // when it last showed that it has viewers
 	questions []proxyQuestion // oldest first
 }
 
@@ -39,7 +40,7 @@ func (ch *channel) host(s *peer) *proxy {
 	}
 	i := slices.IndexFunc(ch.proxies, func(g *proxy) bool { return g.peer == s })
 	if i < 0 {
-		i, ch.proxies = len(ch.proxies), append(ch.proxies, &proxy{peer: s})
+		i, ch.proxies = len(ch.proxies), append(ch.proxies, &proxy{peer: s, watchedAt: ch.p.now.Mono})
 	}
 	ch.proxies[i].heardAt = ch.p.now.Mono
 	return ch.proxies[i]
@@ -49,9 +50,22 @@ func (ch *channel) dropAbsentProxies() {
 	ch.proxies = slices.DeleteFunc(ch.proxies, func(g *proxy) bool { return ch.p.since(g.heardAt) > proxyFor })
 }
 
+// tellProxies hurries only for those that have viewers. Most follow a channel for a viewer who has long moved on.
+// A new one has to ask first, and the answer brings all that has waited.
 func (ch *channel) tellProxies(m wire.Message) {
 	for _, g := range ch.proxies {
-		ch.tell(g.peer, m)
+		if ch.p.since(g.watchedAt) < watchedFor {
+			ch.tell(g.peer, m)
+		} else {
+			ch.tellLater(g.peer, m)
+		}
+	}
+}
+
+// hearSubscribe takes a proxy's word that it has viewers, which its questions show to only one of the owners.
+func (ch *channel) hearSubscribe(s *peer) {
+	if g := ch.host(s); g != nil {
+		g.watchedAt = ch.p.now.Mono
 	}
 }
 
@@ -61,12 +75,16 @@ func (ch *channel) hearProxyWant(s *peer, m *wire.Want) {
 	if ch.host(s) == nil {
 		return
 	}
-	ch.tell(s, &wire.LowWatermark{Bookmark: ch.lowWatermark})
+	isNew, tell := !m.Newest && m.From <= ch.lowWatermark.Below, ch.tell
+	if isReminder := !isNew && m.From >= ch.top() && m.To == config.Forever; isReminder {
+		tell = ch.tellLater
+	}
+	tell(s, &wire.LowWatermark{Bookmark: ch.lowWatermark})
 	if ch.view.PeriodKnown && ch.run.Below > ch.lowWatermark.Below {
-		ch.tell(s, &wire.Waypoint{Bookmark: ch.run})
+		tell(s, &wire.Waypoint{Bookmark: ch.run})
 	}
 	if ch.cfg.End != config.Forever {
-		ch.tell(s, &wire.End{Slot: ch.cfg.End, Stage: wire.EndDecided})
+		tell(s, &wire.End{Slot: ch.cfg.End, Stage: wire.EndDecided})
 	}
 	rows, limit := ch.rows, int(ch.cfg.Slots(ch.p.cluster.Window+1)-1+ch.cfg.LeadIn())
 	if !m.Newest {
@@ -74,7 +92,7 @@ func (ch *channel) hearProxyWant(s *peer, m *wire.Want) {
 			limit = max(limit, welcomeRows)
 		}
 	}
-	isNew, sent := !m.Newest && m.From <= ch.lowWatermark.Below, map[outcome.InitName]bool{}
+	sent := map[outcome.InitName]bool{}
 	for _, row := range rows[max(0, len(rows)-limit):] {
 		for track, choice := range row.Val {
 			for d := range choice.Needs {
@@ -92,6 +110,7 @@ func (ch *channel) hearProxyWant(s *peer, m *wire.Want) {
 // need and asks for each, so an owner renews none ahead for it.
 func (ch *channel) hearProxyQuestion(s *peer, m *wire.Question) {
 	if g := ch.host(s); g != nil {
+		g.watchedAt = ch.p.now.Mono
 		g.questions = append(g.questions[max(0, len(g.questions)-maxPending+1):], proxyQuestion{m, ch.p.now.Mono, never})
 		ch.needNow()
 		ch.renew()

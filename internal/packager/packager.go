@@ -1,7 +1,7 @@
 // Package packager follows the stores' outcomes, and finds out when its live edge is safe to show.
 //
 // A packager follows the stores of the channels whose owner it is. Any other channel it follows only
-// while viewers ask for it, as a proxy of that channel's owners (see guest.go and host.go).
+// while viewers ask for it, as a proxy of that channel's owners (see proxy.go and host.go).
 //
 // A Packager is a state machine. It starts no goroutine, reads no clock and does no I/O: its host
 // calls it under one lock, and it acts through Env. It casts no votes and keeps nothing that the
@@ -60,6 +60,8 @@ type Packager struct {
 	cluster *config.Cluster
 	region  config.Region
 	now     timeline.Instant
+
+	recentRows wire.RecentRows
 
 	wasHalted func(*config.Channel) bool
 	claimed   *wire.Claimed // nil until it has looked at its archive
@@ -170,8 +172,8 @@ func (p *Packager) Tick(now timeline.Instant) {
 	}
 	p.Flush(now)
 	for _, s := range p.linked {
-		if p.since(s.sentAt) >= heartbeatEvery {
-			p.send(s, nil)
+		if p.since(s.sentAt) >= s.heartbeat() {
+			p.beat(s)
 		}
 	}
 }
@@ -186,10 +188,7 @@ func (p *Packager) Flush(now timeline.Instant) {
 	p.askQuestions()
 	p.updateLinks()
 	for _, s := range p.owed {
-		for _, body := range s.out.Take() {
-			p.send(s, body)
-			s.out.Reuse(body)
-		}
+		p.sendGathered(s)
 	}
 	p.owed = p.owed[:0]
 }
@@ -201,7 +200,7 @@ func (p *Packager) Receive(from string, envelope []byte, now timeline.Instant) e
 	if s == nil {
 		return fmt.Errorf("%s is neither a store nor a packager of this region", from)
 	}
-	header, items, err := wire.Open(envelope)
+	header, items, err := p.recentRows.Open(envelope)
 	if err != nil {
 		return err
 	}
@@ -239,6 +238,8 @@ func (ch *channel) hear(s *peer, message wire.Message) {
 		ch.hearVouch(s, m)
 	case *wire.Question:
 		ch.hearProxyQuestion(s, m)
+	case *wire.Subscribe:
+		ch.hearSubscribe(s)
 	case *wire.Want:
 		if s.isStore {
 			ch.hearWant(s, m)

@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	heartbeatEvery = 200 * time.Millisecond
+	// A packager has few stores, but may be a proxy of every other packager in its region. So those get heartbeats
+	// as seldom as keeps a link from sending its own, and two of them still fit well within liveFor.
+	storeHeartbeat, colleagueHeartbeat = 200 * time.Millisecond, 360 * time.Millisecond
 	// liveFor is how recent a heartbeat a peer must have echoed to count as in reach.
 	liveFor = 1200 * time.Millisecond
 	// yieldsFor is how long after a store's backlog the archive still makes way. One below longBacklog is a hiccup, and does not count.
@@ -194,8 +196,8 @@ func (p *Packager) hearHeader(s *peer, h wire.Header) bool {
 	}
 	if !s.isStore && h.Sent != 0 {
 		// A proxy's heartbeat is answered with one that needs no answer.
-		if s.heard = h.Sent; !s.linked && p.since(s.sentAt) >= heartbeatEvery/2 {
-			p.send(s, nil)
+		if s.heard = h.Sent; !s.linked && p.since(s.sentAt) >= storeHeartbeat/2 {
+			p.beat(s)
 		}
 	}
 	s.starting, s.hasBacklog, s.fullness = h.Starting, h.BacklogTime > 0, h.Fullness
@@ -208,6 +210,28 @@ func (p *Packager) hearHeader(s *peer, h wire.Header) bool {
 		s.roundTrip = min(sample, s.roundTrip+(sample-s.roundTrip)/32)
 	}
 	return true
+}
+
+func (s *peer) heartbeat() time.Duration {
+	if s.isStore {
+		return storeHeartbeat
+	}
+	return colleagueHeartbeat
+}
+
+// beat sends a heartbeat, and with it whatever has waited for one.
+func (p *Packager) beat(s *peer) {
+	if len(s.out.Bodies) == 0 {
+		p.send(s, nil)
+	}
+	p.sendGathered(s)
+}
+
+func (p *Packager) sendGathered(s *peer) {
+	for _, body := range s.out.Take() {
+		p.send(s, body)
+		s.out.Reuse(body)
+	}
 }
 
 func (p *Packager) send(s *peer, body []byte) {

@@ -126,10 +126,7 @@ func (ch *channel) keepVisiting() {
 	}
 	isEmpty := len(ch.rows) == 0 && v.vouched == never
 	if p.since(v.remindedAt) >= remindEvery || isEmpty && !v.direct {
-		v.remindedAt = p.now.Mono
-		for _, owner := range ch.owners {
-			ch.tell(owner, &wire.Want{From: ch.top(), To: config.Forever})
-		}
+		ch.remindOwners()
 	}
 	if slices.ContainsFunc(ch.owners, p.live) {
 		v.heardAt = p.now.Mono
@@ -150,6 +147,21 @@ func (ch *channel) keepVisiting() {
 	stillStale := v.direct && ch.view.FreshUntil < v.owedAt && p.since(ch.freshness.neededAt) < watchedFor
 	if unanswered || stillStale {
 		ch.ask()
+	}
+}
+
+// remindOwners asks for the rows to come, and for those at once if viewers may be waiting for them.
+func (ch *channel) remindOwners() {
+	v, tell := ch.visit, ch.tellLater
+	if len(ch.rows) == 0 || v.remindedAt == never {
+		tell = ch.tell
+	}
+	v.remindedAt = ch.p.now.Mono
+	for _, owner := range ch.owners {
+		tell(owner, &wire.Want{From: ch.top(), To: config.Forever})
+		if ch.p.since(v.usedAt) < remindEvery+ch.cfg.SegmentDuration() {
+			tell(owner, &wire.Subscribe{})
+		}
 	}
 }
 

@@ -29,6 +29,8 @@ type regionRig struct {
 
 	toStores, betweenPackagers int // questions, and questions and vouches
 	waits                      []time.Duration
+	envelopes                  []time.Duration // when each went to or from the proxy
+	lags                       []time.Duration // from each slot's announcement by a store to its listing at the proxy
 }
 
 // regionNode is the Env of one of its packagers.
@@ -65,6 +67,9 @@ func (n regionNode) Publish(v View) {
 	if n.self != n.name {
 		return
 	}
+	if len(n.view.Rows) > 0 && v.Edge > n.view.Edge {
+		n.lags = append(n.lags, n.now.Mono-start.Mono-time.Duration(v.Edge-100)*regionSlot-regionLag)
+	}
 	n.view = v
 	n.arrived = slices.DeleteFunc(n.arrived, func(at time.Duration) bool {
 		if at <= v.FreshUntil {
@@ -89,6 +94,9 @@ func (n regionNode) Send(to string, envelope []byte) {
 	if isStore {
 		n.after(storeTrip, func() { n.fromStore(to, n.self, body) })
 	} else {
+		if to == n.name || n.self == n.name {
+			n.envelopes = append(n.envelopes, n.now.Mono-start.Mono)
+		}
 		n.after(regionStep, func() { n.deliver(n.self, to, envelope) })
 	}
 }
@@ -160,6 +168,34 @@ func TestAProxyCostsWhatItsViewersAsk(t *testing.T) {
 			if len(g.arrived) > 0 || len(g.waits) > c.waits || slices.Max(g.waits) > storeTrip+TickEvery {
 				t.Errorf("%s, with owner %d frozen: requests waited %v, and %d still do", name, frozen, g.waits, len(g.arrived))
 			}
+		}
+	}
+}
+
+func TestAProxyWhoseViewerHasLeftCostsOnlyHeartbeats(t *testing.T) {
+	const quietFrom, back = 20 * time.Second, 50*time.Second + regionLag + regionStep
+	g := newRegionRig()
+	g.play((*Packager).Ask, func(since time.Duration) bool { return since == 3*time.Second || since == back })
+
+	quiet := slices.DeleteFunc(g.envelopes, func(at time.Duration) bool { return at < quietFrom || at >= back })
+	if most := 2 * len(g.owners) * int(1+(back-quietFrom)/(360*time.Millisecond)); len(quiet) > most {
+		t.Errorf("it took %d envelopes, where heartbeats take %d", len(quiet), most)
+	}
+	if len(g.lags) < regionSlots-3 || slices.Max(g.lags) > colleagueHeartbeat+TickEvery {
+		t.Errorf("it listed slots after %v", g.lags)
+	}
+	if len(g.waits) != 2 || slices.Max(g.waits) > storeTrip+TickEvery {
+		t.Errorf("its viewers waited %v", g.waits)
+	}
+}
+
+func TestAProxyWithViewersHasEachRowAtOnceFromEitherOwner(t *testing.T) {
+	for frozen := range 2 {
+		g := newRegionRig()
+		g.after(32*time.Second, func() { g.frozen = g.owners[frozen] })
+		g.play((*Packager).Await, isReload)
+		if len(g.lags) < regionSlots-3 || slices.Max(g.lags) > regionStep {
+			t.Errorf("with owner %d frozen, it listed slots after %v", frozen, g.lags)
 		}
 	}
 }

@@ -138,7 +138,9 @@ func Seal(h Header, body []byte) []byte {
 }
 
 // Open reads a whole envelope, or none of it.
-func Open(envelope []byte) (Header, []Item, error) {
+func Open(envelope []byte) (Header, []Item, error) { return open(envelope, nil) }
+
+func open(envelope []byte, recent *RecentRows) (Header, []Item, error) {
 	c := codec.Reader(envelope)
 	var version outcome.Version
 	if codec.Uint(c, &version); version > outcome.Newest {
@@ -154,10 +156,9 @@ func Open(envelope []byte) (Header, []Item, error) {
 		var k kind
 		codec.Uint(c, &k)
 		frame := c.BeginFrame()
-		if item := (Item{Message: k.blank()}); item.Message != nil {
-			codec.Fixed(c, &item.ID)
-			codec.Fixed(c, &item.Fingerprint)
-			item.code(c)
+		if recent != nil && k == new(Row).kind() {
+			items = append(items, recent.read(c, k))
+		} else if item := readItem(c, k); item.Message != nil {
 			items = append(items, item)
 		}
 		c.EndFrame(frame)
@@ -166,4 +167,15 @@ func Open(envelope []byte) (Header, []Item, error) {
 		return Header{}, nil, fmt.Errorf("malformed envelope: %w", err)
 	}
 	return h, items, nil
+}
+
+// readItem returns no Message if the kind is unknown.
+func readItem(c *codec.Coder, k kind) Item {
+	item := Item{Message: k.blank()}
+	if item.Message != nil {
+		codec.Fixed(c, &item.ID)
+		codec.Fixed(c, &item.Fingerprint)
+		item.code(c)
+	}
+	return item
 }

@@ -16,12 +16,19 @@ const MaxRows = 64
 // Outbox gathers messages for one node into the bodies of envelopes.
 type Outbox struct {
 	Bodies [][]byte
+	Urgent bool        // it has a message from Add
 	spare  []byte      // the memory of the next body
 	coder  codec.Coder // so that no message needs one of its own
 }
 
 // Add appends a message, unless the outbox is full.
 func (o *Outbox) Add(topic Topic, m Message) {
+	o.Urgent = true
+	o.AddUnhurried(topic, m)
+}
+
+// AddUnhurried is Add for a message that is not worth an envelope of its own.
+func (o *Outbox) AddUnhurried(topic Topic, m Message) {
 	last := len(o.Bodies) - 1
 	if last < 0 || len(o.Bodies[last]) >= bodySize {
 		if len(o.Bodies) >= full/bodySize {
@@ -45,6 +52,6 @@ func (o *Outbox) Crowded() bool { return len(o.Bodies) > crowded/bodySize }
 // Take empties the outbox and returns what it held.
 func (o *Outbox) Take() [][]byte {
 	bodies := o.Bodies
-	o.Bodies = nil
+	o.Bodies, o.Urgent = nil, false
 	return bodies
 }

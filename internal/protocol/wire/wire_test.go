@@ -223,8 +223,14 @@ func FuzzOpen(f *testing.F) {
 	for _, m := range samples {
 		f.Add(Seal(header, Append(nil, topic, m)))
 	}
+	var recent RecentRows
 	f.Fuzz(func(t *testing.T, envelope []byte) {
 		h, items, err := Open(envelope)
+		for range 2 {
+			if _, same, refusal := recent.Open(envelope); (refusal == nil) != (err == nil) || !reflect.DeepEqual(same, items) {
+				t.Fatalf("%+v, %v was read with recent rows as %+v, %v", items, err, same, refusal)
+			}
+		}
 		if err != nil {
 			return
 		}
