@@ -28,6 +28,8 @@ const (
 	wholeTimeout = time.Minute
 	// retryEvery is the pause after no member had a quorum.
 	retryEvery = 250 * time.Millisecond
+	// An item takes a few microseconds at each change. longestRest is well within config.MinNotice.
+	restPerItem, longestRest = 500 * time.Microsecond, 500 * time.Millisecond
 	// borrowEvery is the longest pause between tries to borrow a share, each of which may ask every node. The first
 	// come sooner: after a power cut an encoder starts with the stores, and loses media until it has a plan.
 	borrowEvery = 3 * time.Second
@@ -53,6 +55,8 @@ type Options struct {
 	Client  *http.Client // from raftlog.NewClient
 	// Members returns the stores to ask, nearest first.
 	Members func() []string
+	// Unhurried lets changes gather for longer, the larger the share is. It is for a node on which no vote waits.
+	Unhurried bool
 }
 
 func (o Options) file(name string) file {
@@ -230,9 +234,20 @@ func (f *Follower) stayWith(ctx context.Context, member string) error {
 		f.heard = time.Now()
 		f.mu.Unlock()
 		if len(a.Changes.Items) > 0 {
-			timeline.Sleep(ctx, pace)
+			timeline.Sleep(ctx, f.rest())
 		}
 	}
+}
+
+// rest returns the pause after a set of changes. To put even one change in force a node walks its whole share, so
+// a pause in proportion to that keeps the cost of a busy log to a small, fixed part of its time.
+func (f *Follower) rest() time.Duration {
+	if !f.Unhurried {
+		return pace
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return min(max(pace, time.Duration(len(f.items))*restPerItem), longestRest)
 }
 
 // ask gives up on a member that says nothing, but is patient with a long answer.

@@ -244,3 +244,36 @@ func TestASilentMemberDoesNotHoldUpAStart(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnhurriedNodeWithALargeShareTakesManyChangesInFewSetsAndALoneOneAtOnce(t *testing.T) {
+	logtest.Run(t, nil, func(c *logtest.Cluster) {
+		var share []string
+		for i := range 1000 {
+			share = append(share, fmt.Sprint("n", i, "=0"))
+		}
+		c.Change("a", share...)
+		n, options := &node{values: map[string]string{}}, c.FollowerOptions("n")
+		options.Unhurried = true
+		n.Follower = follower.Open(options, n.deliver)
+		c.Go("n", &logtest.Node{}, func(ctx context.Context) { n.Run(ctx, nil) })
+		setsAfter := func(wait time.Duration, value string) int {
+			time.Sleep(wait)
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			if n.values["n0"] != value {
+				t.Fatalf("after %v it has %q for %q", wait, n.values["n0"], value)
+			}
+			return len(n.deliveries)
+		}
+		setsAfter(10*time.Second, "0")
+		c.Change("a", "n0=lone")
+		before, began := setsAfter(200*time.Millisecond, "lone"), time.Now()
+		for i := range 50 {
+			c.Change("a", fmt.Sprint("n0=", i))
+			time.Sleep(60 * time.Millisecond)
+		}
+		if sets := setsAfter(700*time.Millisecond, "49") - before; float64(sets) > 2*time.Since(began).Seconds()+1 {
+			t.Errorf("it took %d sets in %v", sets, time.Since(began))
+		}
+	})
+}

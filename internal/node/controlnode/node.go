@@ -208,7 +208,7 @@ func open(o Options) (n *Node, err error) {
 }
 
 func (n *Node) followerOptions(members func() []string) follower.Options {
-	return follower.Options{Dir: n.self.Data, Cluster: n.creds.ClusterID(), Log: n.Log, Client: n.client, Members: members}
+	return follower.Options{Dir: n.self.Data, Cluster: n.creds.ClusterID(), Log: n.Log, Client: n.client, Members: members, Unhurried: n.Role == "packager"}
 }
 
 // waitingService returns what the node serves until it has a plan, and where. The handler is nil if it serves nothing.

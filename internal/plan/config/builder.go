@@ -1,6 +1,9 @@
 package config
 
-import "maps"
+import (
+	"maps"
+	"slices"
+)
 
 // Builder makes the clusters that a node follows, one after another, while its nodes stay the same. They share their nodes, and
 // each channel that has not changed, with its placement. So a change costs little however large the cluster is, and
@@ -22,22 +25,24 @@ func (b *Builder) WithChannels(channels []*Channel) *Cluster {
 		channels: make(map[uint64]*Channel, len(channels)), placements: make(map[uint64]*placement, len(channels)),
 	}
 	before := b.last
+	next.Channels = slices.Grow(next.Channels[:0:0], len(channels))
 	b.last = make(map[*Channel]*placement, len(channels))
 	for _, given := range channels {
 		p := before[given]
 		if p == nil {
-			p = &placement{channel: new(*given)}
+			p = &placement{channel: new(*given), id: given.ID(), groups: given.Groups()}
 			b.ladders.share(p.channel)
 		}
 		ch := p.channel
-		b.last[given], x.placements[ch.ID()] = p, p
-		next.Channels, x.channels[ch.ID()] = append(next.Channels, ch), ch
-		for _, name := range ch.Groups() {
+		b.last[given], x.placements[p.id] = p, p
+		next.Channels, x.channels[p.id] = append(next.Channels, ch), ch
+		for _, name := range p.groups {
 			g := x.group(name)
 			if len(g.Channels) == 0 {
 				g = &Group{Name: name, Stores: g.Stores, Encoders: g.Encoders, Packagers: g.Packagers}
+				x.named[name] = g
 			}
-			g.Channels, x.named[name] = append(g.Channels, ch), g
+			g.Channels = append(g.Channels, ch)
 		}
 	}
 	for _, g := range nodes.groups {

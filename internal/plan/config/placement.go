@@ -36,6 +36,9 @@ func (ts Tenures) At(n timeline.Slot) Tenure {
 // placement is a channel's voters at every site. They are worked out when they are first needed.
 type placement struct {
 	channel *Channel
+	// A Builder keeps these, so that it need not read a channel that has not changed.
+	id     uint64
+	groups []string
 
 	once             sync.Once
 	tenures, lineage [outcome.Sites]Tenures
