@@ -3,15 +3,17 @@ package main
 import (
 	"context"
 	"log/slog"
-	"runtime/debug"
+	"os"
+	"runtime"
 
+	"lockstep/internal/base/garbage"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/node/packagernode"
 )
 
-// packagerGarbage is how far, in per cent, a packager's heap may grow past what it keeps. Most of it is
-// media, which a collection need not scan. The bound on memory in docs/viewers.md counts on this.
-const packagerGarbage = 50
+// packagerGarbage is how much garbage a packager's heap may have, if that is no more than it keeps. A larger heap is mostly
+// media, which a collection need not scan, and may grow by half. The bound on memory in docs/viewers.md counts on this.
+const packagerGarbage = 384 << 20
 
 type packagerCmd struct {
 	nodeFlags
@@ -20,8 +22,13 @@ type packagerCmd struct {
 }
 
 func (c *packagerCmd) Run(ctx context.Context, log *slog.Logger) error {
-	debug.SetGCPercent(packagerGarbage)
+	garbage.Allow(packagerGarbage)
+	options := packagernode.Options{AccessLog: c.AccessLog, Probes: &c.probes}
+	if os.Getenv("GOMAXPROCS") == "" {
+		options.UseCores = func(wanted int) { runtime.GOMAXPROCS(wanted) }
+	}
 	return c.run(ctx, log, "packager", func(ctx context.Context, n *controlnode.Node) error {
-		return packagernode.Options{Control: n, AccessLog: c.AccessLog, Probes: &c.probes}.Run(ctx, n.Live(), n.Name, n.Log)
+		options.Control = n
+		return options.Run(ctx, n.Live(), n.Name, n.Log)
 	})
 }

@@ -11,11 +11,11 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	_ "net/http/pprof"
 
+	"lockstep/internal/base/garbage"
 	"lockstep/internal/node/packagernode"
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/packager/web"
@@ -31,7 +31,7 @@ func main() {
 	flag.BoolVar(&options.NoLeases, "no-leases", false, "ask the stores for every request")
 	keep := flag.String("keep", "spool", "where a home keeps watched segments for its archive: spool, memory or none")
 	flag.Parse()
-	debug.SetGCPercent(50) // as the product does
+	garbage.Allow(384 << 20) // as the product does
 
 	if *standard {
 		options.Serve = func(ctx context.Context, s *web.Server, listener *net.TCPListener) error {

@@ -1,4 +1,4 @@
-// Package garbage moves a process's collections out of its bursts of work.
+// Package garbage makes a packager's collections fewer, and moves a store's out of its bursts of work.
 //
 // The runtime collects when the heap has doubled, which is mostly in a burst, since that is when a node allocates.
 // With hundreds of channels, marking then takes about as long as the burst itself. So the runtime is told

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// Cores is how many the process may use, by its affinity, its container's limit and GOMAXPROCS. It is read before a store lowers that.
+// Cores is how many the process may use, by its affinity, its container's limit and GOMAXPROCS. It is read before a node lowers that.
 var Cores = runtime.GOMAXPROCS(0)
 
 // Own returns the processor time of the process, and of its children that have ended.

@@ -22,18 +22,8 @@ import (
 // forCore is the packager.Env. Its methods run under the core's lock.
 type forCore struct{ *node }
 
-func (n forCore) Link(peers map[string]string) {
-	n.dialled = peers
-	n.mesh.Dial(peers)
-}
-
-func (n forCore) Send(to string, envelope []byte) {
-	if _, ok := n.dialled[to]; ok {
-		n.mesh.Send(to, envelope)
-	} else {
-		n.proxies.Send(to, envelope)
-	}
-}
+func (n forCore) Link(peers map[string]string)    { n.links.Link(peers) }
+func (n forCore) Send(to string, envelope []byte) { n.links.Send(to, envelope) }
 
 func (n forCore) Publish(view packager.View) {
 	n.origin.Publish(view)
@@ -75,8 +65,17 @@ func (n forCore) newRows(view packager.View) []outcome.Row {
 // forOrigin is the origin.Core.
 type forOrigin struct{ *node }
 
-func (n forOrigin) Ask(channel string)   { n.follower.ask(channel, true) }
-func (n forOrigin) Await(channel string) { n.follower.ask(channel, false) }
+func (n forOrigin) Ask(channel string) {
+	n.follower.note(channel, true)
+	n.follower.hurry()
+}
+
+func (n forOrigin) Await(channel string, isStale bool) {
+	n.follower.note(channel, false)
+	if isStale {
+		n.follower.hurry()
+	}
+}
 
 func (n forOrigin) Rows(ctx context.Context, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error) {
 	rows, err := rowSources{

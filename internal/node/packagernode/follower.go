@@ -27,8 +27,12 @@ type follower struct {
 	overloadedUntil atomic.Int64 // by timeline.Mono
 	overdue         atomic.Int64 // the sum of its ticks' delays, since the last report
 	complaints      *monitor.Complaints
+	ticked          func() // is called after each tick
+	unlocked        func() // and after each turn at the core
 
-	delay time.Duration // of recent ticks; only run touches it
+	// Only run touches these.
+	delay time.Duration   // of recent ticks
+	taken map[string]bool // from asked
 
 	mu   sync.Mutex
 	core *packager.Packager
@@ -46,8 +50,8 @@ type follower struct {
 
 func newFollower(log *slog.Logger) *follower {
 	return &follower{
-		complaints: monitor.NewComplaints(log), asked: map[string]bool{}, wake: make(chan struct{}, 1),
-		inbox: make(chan delivery, inboxSize), closed: make(chan struct{}),
+		complaints: monitor.NewComplaints(log), asked: map[string]bool{}, taken: map[string]bool{}, wake: make(chan struct{}, 1),
+		inbox: make(chan delivery, inboxSize), closed: make(chan struct{}), ticked: func() {}, unlocked: func() {},
 	}
 }
 
@@ -60,16 +64,25 @@ func (f *follower) open(options packager.Options) {
 // never sees it go back.
 func (f *follower) do(use func(*packager.Packager, timeline.Instant)) {
 	f.mu.Lock()
-	defer f.mu.Unlock()
+	defer f.unlock()
 	defer flight.Vital()
 	use(f.core, timeline.Now())
 }
 
-// ask has the core ask the stores about a channel soon. It does not block.
-func (f *follower) ask(channel string, polled bool) {
+func (f *follower) unlock() {
+	f.mu.Unlock()
+	f.unlocked()
+}
+
+// note tells the core, by its next tick, that a request waits on a channel. It does not block.
+func (f *follower) note(channel string, polled bool) {
 	f.askMu.Lock()
+	defer f.askMu.Unlock()
 	f.asked[channel] = f.asked[channel] || polled
-	f.askMu.Unlock()
+}
+
+// hurry has the core take what is noted at once, which costs waking a thread. It does not block.
+func (f *follower) hurry() {
 	select {
 	case f.wake <- struct{}{}:
 	default:
@@ -79,32 +92,38 @@ func (f *follower) ask(channel string, polled bool) {
 func (f *follower) run(ctx context.Context) {
 	tick := time.NewTimer(packager.TickEvery)
 	defer tick.Stop()
-	for asked := map[string]bool{}; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case due := <-tick.C:
-			f.do((*packager.Packager).Tick)
+			f.withNoted((*packager.Packager).Tick)
 			f.noteDelay(time.Since(due))
 			tick.Reset(timeline.OnBeat(1, packager.TickEvery))
+			f.ticked()
 		case <-f.wake:
-			f.askMu.Lock()
-			asked, f.asked = f.asked, asked
-			f.askMu.Unlock()
-			f.do(func(core *packager.Packager, now timeline.Instant) {
-				for channel, polled := range asked {
-					if polled {
-						core.Ask(channel, now)
-					} else {
-						core.Await(channel, now)
-					}
-				}
-				core.Flush(now)
-			})
-			clear(asked)
+			f.withNoted((*packager.Packager).Flush)
 			time.Sleep(askSpacing)
 		}
 	}
+}
+
+// withNoted is do, once the core has been told of the requests that are noted.
+func (f *follower) withNoted(use func(*packager.Packager, timeline.Instant)) {
+	f.askMu.Lock()
+	f.taken, f.asked = f.asked, f.taken
+	f.askMu.Unlock()
+	f.do(func(core *packager.Packager, now timeline.Instant) {
+		for channel, polled := range f.taken {
+			if polled {
+				core.Ask(channel, now)
+			} else {
+				core.Await(channel, now)
+			}
+		}
+		use(core, now)
+	})
+	clear(f.taken)
 }
 
 // noteDelay judges the processors by how long a tick took to be run.

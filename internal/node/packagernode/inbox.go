@@ -26,7 +26,7 @@ type delivery struct {
 func (f *follower) receive(from string, envelope []byte) {
 	if f.listening.Load() && f.undelivered.Load() == 0 && f.mu.TryLock() {
 		err := f.deliver(delivery{from, envelope})
-		f.mu.Unlock()
+		f.unlock()
 		if err != nil {
 			f.refuse(from, err)
 		}

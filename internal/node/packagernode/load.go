@@ -4,12 +4,24 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockstep/internal/base/usage"
 	"lockstep/internal/control/load"
 	"lockstep/internal/media/timeline"
 )
 
 // slowMemory is how long after it was last slow a packager takes the loss of all its channels to be for that reason.
 const slowMemory = 30 * time.Second
+
+// fitCores returns the function to call at each tick, so that the runtime has no more processors than the load needs.
+func fitCores(use func(wanted int)) func() {
+	processors := usage.NewProcessors(usage.Cores, timeline.Mono(), usage.Own())
+	return func() {
+		queue := usage.Queue()
+		if count, changed := processors.Tick(timeline.Mono(), usage.Own(), queue); changed {
+			use(count)
+		}
+	}
+}
 
 // standing is what a packager's reports have said of it.
 type standing struct {

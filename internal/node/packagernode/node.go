@@ -49,6 +49,8 @@ type Options struct {
 	AccessLog string
 	// Probes, if set, follow /healthz.
 	Probes *monitor.Probes
+	// UseCores, if set, is told how many cores the packager's load needs, at each change.
+	UseCores func(wanted int)
 	// NoLeases asks the stores for every request, and so trusts no clock. It is off because it adds a round
 	// trip to each answer. Turn it on only to measure that; see journal/leases.md.
 	NoLeases bool
@@ -68,7 +70,7 @@ type node struct {
 	started time.Time
 
 	mesh     *link.Mesh // to stores and owners
-	proxies  *link.Mesh // apart, since two packagers may each be the other's proxy
+	proxies  *link.Mesh // apart, since two packagers may dial each other at once
 	follower *follower
 	holders  *holders
 	halts    *haltFile
@@ -86,9 +88,9 @@ type node struct {
 	restoreNow chan struct{}
 
 	// These are guarded by the core's lock.
-	shared  []*config.Channel // the last share's
-	dialled map[string]string
-	edges   map[string]timeline.Slot
+	shared []*config.Channel // the last share's
+	links  links
+	edges  map[string]timeline.Slot
 }
 
 // Run runs the named packager with these options until ctx ends.
@@ -179,8 +181,13 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 		return err
 	}
 	n.follower = newFollower(n.log)
+	if n.options.UseCores != nil {
+		n.follower.ticked = fitCores(n.options.UseCores)
+	}
 	n.mesh = link.New(n.creds, n.self.Name, n.follower.receive, n.log)
 	n.proxies = link.New(n.creds, n.self.Name, n.follower.receive, n.log)
+	n.links = links{out: n.mesh, in: n.proxies}
+	n.follower.unlocked = n.links.flush
 	n.holders = &holders{creds: n.creds, config: n.config, known: map[string]segments.Holder{}}
 	n.spool = spool.New(n.self.Data)
 	n.reader = segments.NewCache(ctx, forReader{n}, cmp.Or[segments.Keeper](n.options.Keeper, n.spool), n.self.Cache)

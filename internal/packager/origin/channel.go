@@ -268,7 +268,7 @@ func (c *channel) park(s *state, q *request, later web.Replier) web.Response {
 	}
 	asks := why == stale || first // the core renews leases only for channels that are asked for
 	if asks && q.blocking && q.slot > s.of(q).Edge {
-		o.options.Core.Await(c.name)
+		o.options.Core.Await(c.name, why == stale)
 	} else if asks {
 		o.options.Core.Ask(c.name)
 	}

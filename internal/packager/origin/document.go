@@ -44,9 +44,9 @@ type documents struct{ byOutput sync.Map }
 
 // outputDocuments is those of one output: the master, the MPD, each track's, the final MPD, and last the MPD of a window that has closed.
 type outputDocuments struct {
-	all      []document
-	excluded outcome.TrackSet // by its filter
-	hidesAny bool             // of the window's slots, by a blackout
+	all      []atomic.Pointer[document] // viewers ask for few of them
+	excluded outcome.TrackSet           // by its filter
+	hidesAny bool                       // of the window's slots, by a blackout
 
 	thumbnails sync.Map // the playlists of those, by track
 
@@ -57,10 +57,18 @@ type outputDocuments struct {
 func (s *state) documentsOf(out *output) *outputDocuments {
 	found, ok := s.documents.byOutput.Load(out)
 	if !ok {
-		all := make([]document, int(media)+trackDocuments*len(s.Channel.Tracks)+2)
+		all := make([]atomic.Pointer[document], int(media)+trackDocuments*len(s.Channel.Tracks)+2)
 		found, _ = s.documents.byOutput.LoadOrStore(out, &outputDocuments{all: all, excluded: out.Filter.Excluded(s.Channel), hidesAny: manifest.HidesAny(s.Rows, s.Inits, out.Name)})
 	}
 	return found.(*outputDocuments)
+}
+
+// at returns a document, which it makes if it is the first to ask.
+func (o *outputDocuments) at(i int) *document {
+	if o.all[i].Load() == nil {
+		o.all[i].CompareAndSwap(nil, new(document))
+	}
+	return o.all[i].Load()
 }
 
 // document returns the place of q's manifest among an output's.
@@ -77,18 +85,18 @@ var unrendered = web.Text(http.StatusServiceUnavailable, "this manifest could no
 // live answers with a manifest of the live window. After the first request for a slot it takes no
 // lock and allocates nothing.
 func (c *channel) live(s *state, q *request) web.Response {
-	i, l, all := q.document(), s.listing(q), s.documentsOf(q.output).all
+	i, l, own := q.document(), s.listing(q), s.documentsOf(q.output)
 	if q.kind.isPlaylist() && !l.HasPlaylist(int(q.track)) {
 		return notCarried
 	}
 	if q.finalMPD {
-		i = len(all) - 2
+		i = len(own.all) - 2
 	} else if q.kind == mpd && s.closed(c.origin.options.Now) {
-		i, l.Form = len(all)-1, manifest.Recording
+		i, l.Form = len(own.all)-1, manifest.Recording
 	}
-	d := &all[i]
+	d := own.at(i)
 	if q.thumbnail {
-		kept, _ := s.documentsOf(q.output).thumbnails.LoadOrStore(q.track, new(document))
+		kept, _ := own.thumbnails.LoadOrStore(q.track, new(document))
 		d = kept.(*document)
 	}
 	d.rendered.Do(func() {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"lockstep/internal/base/flight"
+	"lockstep/internal/base/usage"
 	"lockstep/internal/base/weighted"
 	"lockstep/internal/outcome"
 	"lockstep/internal/packager/manifest"
@@ -35,7 +35,7 @@ const (
 )
 
 func newLanes(ctx context.Context) lanes {
-	all, quarter := runtime.GOMAXPROCS(0), max(1, runtime.GOMAXPROCS(0)/4)
+	all, quarter := usage.Cores, max(1, usage.Cores/4)
 	return lanes{
 		windows: newLane(ctx, laneLimits{waits: liveWaits, processors: all, decoders: quarter, made: 64 << 20, media: 32 << 20, blocks: 128 << 20}),
 		live:    newLane(ctx, laneLimits{waits: liveWaits, processors: all, decoders: quarter, made: 48 << 20, media: 128 << 20}),

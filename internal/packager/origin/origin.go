@@ -38,8 +38,8 @@ var ErrExpired = errors.New("the archive's retention has passed")
 type Core interface {
 	// Ask says that a request is waiting for a fresher View. It must not block.
 	Ask(channel string)
-	// Await is Ask for a blocking reload that waits for a later slot.
-	Await(channel string)
+	// Await is Ask for a blocking reload that waits for a later slot. Unless the View is stale for it, that only keeps leases renewed.
+	Await(channel string, isStale bool)
 	// Rows returns the decided rows that cover [from, to), from the stores' outcomes or an archive.
 	Rows(ctx context.Context, ch *config.Channel, from, to timeline.Slot) ([]outcome.Row, error)
 	// Nearby returns a context in which Rows fails with segments.ErrNotNearby once this region's archive has said that it lacks some.

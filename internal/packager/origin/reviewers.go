@@ -1,10 +1,10 @@
 package origin
 
 import (
-	"runtime"
 	"sync"
 
 	"lockstep/internal/base/stack"
+	"lockstep/internal/base/usage"
 )
 
 // One goroutine reviews up to so many channels, or so many held requests, before another is started. Each is about a millisecond's work.
@@ -20,7 +20,7 @@ type reviewers struct {
 	running int
 }
 
-func newReviewers() *reviewers { return &reviewers{most: runtime.GOMAXPROCS(0)} }
+func newReviewers() *reviewers { return &reviewers{most: usage.Cores} }
 
 // reviewSoon does not block.
 func (c *channel) reviewSoon() {

@@ -242,8 +242,8 @@ func (r *rig) Oldest(*config.Channel) timeline.Slot {
 	return r.expired
 }
 
-func (r *rig) Ask(string)   { r.asks.Add(1); r.polls.Add(1) }
-func (r *rig) Await(string) { r.asks.Add(1) }
+func (r *rig) Ask(string)         { r.asks.Add(1); r.polls.Add(1) }
+func (r *rig) Await(string, bool) { r.asks.Add(1) }
 
 func (r *rig) readArchive(ctx context.Context, n timeline.Slot) error {
 	if r.stuck != nil {

@@ -40,7 +40,7 @@ func (c *channel) ownWindow(s *state, q *request, later web.Replier) web.Respons
 	r.form, r.from, r.to, r.ended, r.skip, r.finalMPD = manifest.Live, window.from, s.Edge+1, s.ended(), q.skip, q.finalMPD
 	takedowns := c.takedowns()
 	r.takedowns = int32(len(takedowns))
-	d := &s.documentsOf(q.output).all[q.document()]
+	d := s.documentsOf(q.output).at(q.document())
 	place := &d.ownPlain
 	if q.gzip {
 		place = &d.ownGzipped

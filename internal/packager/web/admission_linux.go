@@ -2,13 +2,14 @@ package web
 
 import (
 	"crypto/tls"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
+
+	"lockstep/internal/base/usage"
 )
 
 const (
@@ -70,7 +71,7 @@ func (d *admission) settle(now time.Duration) {
 		return
 	}
 	earnings := func(seconds float64) time.Duration {
-		return time.Duration(seconds * d.server.Limits.Share * float64(runtime.GOMAXPROCS(0)) * float64(time.Second))
+		return time.Duration(seconds * d.server.Limits.Share * float64(usage.Cores) * float64(time.Second))
 	}
 	used := processTime()
 	d.credit += earnings((now - d.looked).Seconds()) - (used - d.used)

@@ -5,11 +5,12 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"lockstep/internal/base/usage"
 )
 
 // Serve serves until ctx ends, with one event loop for each processor. It closes listener.
@@ -28,7 +29,7 @@ func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
 	if s.TLS != nil {
 		secure = newAdmission(s)
 	}
-	workers, err := newWorkers(runtime.GOMAXPROCS(0), func() (*loop, error) { return newLoop(s, unsent, secure) })
+	workers, err := newWorkers(usage.Cores, func() (*loop, error) { return newLoop(s, unsent, secure) })
 	if err != nil {
 		return err
 	}

@@ -10,11 +10,12 @@ import (
 	"crypto/tls"
 	"net/http"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lockstep/internal/base/usage"
 )
 
 const maxConnections = 1 << 20
@@ -114,7 +115,7 @@ func DefaultLimits() (Limits, error) {
 		Connections: max(openFiles/2, openFiles-4096),
 		Head:        10 * time.Second, Idle: 75 * time.Second, Stall: 15 * time.Second,
 		Unsent: 192 << 20,
-		Share:  0.7, Assured: 256 * runtime.GOMAXPROCS(0), Admission: 3 * time.Second, Handshakes: 128,
+		Share:  0.7, Assured: 256 * usage.Cores, Admission: 3 * time.Second, Handshakes: 128,
 	}, err
 }
 

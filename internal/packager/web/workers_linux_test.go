@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"lockstep/internal/base/usage"
 	"lockstep/internal/packager/web"
 )
 
@@ -30,6 +31,8 @@ func (m meeting) Serve(*web.Request, web.Replier) web.Response {
 
 func TestALoopThatIsStuckDoesNotHoldUpTheOthers(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	defer func(cores int) { usage.Cores = cores }(usage.Cores)
+	usage.Cores = 2
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
