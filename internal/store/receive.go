@@ -37,7 +37,7 @@ func (s *Store) Hear(e *Envelope, now timeline.Instant) (more bool, err error) {
 	s.clock.Advance(now)
 	p := s.peers.Caller(s.cluster, e.from)
 	if p == nil {
-		return false, fmt.Errorf("%s is neither a packager nor a store that shares a group with this one from another site", e.from)
+		return false, fmt.Errorf("%s is neither a packager nor a store that shares a group or a channel with this one from another site", e.from)
 	}
 	if !s.hearHeader(p, e.header) {
 		return false, nil

@@ -50,10 +50,13 @@ func (r *round) relieveOne(p *pool, n *node, isBetter func(*node) bool) {
 		if !mayLeave {
 			takers = nil
 		}
-		to, err := r.refuge(p, c, takers)
+		to, err := r.refuge(p, c, n.relieversFirst(takers, c))
 		switch {
 		case err == nil:
 			c.readiness = ready
+			if !slices.Contains(n.relievers, to.name) {
+				n.relievers = append(n.relievers, to.name)
+			}
 			r.move(p, c, n, to, failure(n.name, h))
 		case secondIsBetter && !isDead(h): // it stands in for a dead first owner by itself
 			r.handOver(p, c, swapped(c.holders), failure(n.name, h))
@@ -61,6 +64,20 @@ func (r *round) relieveOne(p *pool, n *node, isBetter func(*node) bool) {
 			r.stuck[n.name] = err.Error()
 		}
 	}
+}
+
+// relieversFirst reorders takers, which are least busy first. Each further one needs links to the channels' stores, and links
+// cost both ends more than channels do. So one that has them goes on taking, up to where evening out would take channels back.
+func (n *node) relieversFirst(takers []*node, c *candidate) []*node {
+	var linked, others []*node
+	for _, t := range takers {
+		if slices.Contains(n.relievers, t.name) && t.share(c.need.Cores) <= uneven*takers[0].share(0) {
+			linked = append(linked, t)
+		} else {
+			others = append(others, t)
+		}
+	}
+	return append(linked, others...)
 }
 
 // drain empties the nodes that an operator has marked.

@@ -219,6 +219,23 @@ func TestAFailedPackagerHandsOverInTenSecondsAndComesBackEverMoreSlowly(t *testi
 	}
 }
 
+func TestAFailedPackagersChannelsGoToFewOthers(t *testing.T) {
+	const groups, each = 10, 40
+	w := newWorld(t, groups)
+	for group := range groups {
+		w.add(each, "small", group)
+	}
+	w.run(time.Minute)
+	w.reports["north-0-0"] = nil
+	w.run(failedAfter)
+	w.expectCount(0, "north-0-0")
+	takers := slices.DeleteFunc(w.Nodes.Packagers(), func(p config.Packager) bool { return p.Region != "north" || w.count(p.Name) <= each })
+	if len(takers) > 6 {
+		t.Errorf("%d of %d packagers have taken some", len(takers), 2*groups)
+	}
+	w.expectNoMove(2 * time.Minute)
+}
+
 func TestAMemberThatWasCutOffPutsNobodyOnProbation(t *testing.T) {
 	w := newWorld(t, 2)
 	w.add(20, "small", 0, pin)

@@ -28,6 +28,8 @@ type record struct {
 	slow     bool // it takes no channel that could go elsewhere, or stay
 	// unseen is the cores that its newest channels were measured to use elsewhere beyond their estimate. It fades as its own average takes them in.
 	unseen float64
+	// relievers are the packagers that have taken its channels since it failed.
+	relievers []string
 }
 
 // Observe takes in the newest reports. Every member calls it, so a new leader need not begin again. trusted and quick are package mend's word on a store or encoder.
@@ -92,7 +94,7 @@ func (r *record) observe(isFit bool, silent time.Duration) {
 	}
 }
 
-func (r *record) fail() { r.fit, r.failures = 0, min(r.failures+1, maxFailures) }
+func (r *record) fail() { r.fit, r.failures, r.relievers = 0, min(r.failures+1, maxFailures), nil }
 
 // isProven reports whether the node may take any channel.
 func (r *record) isProven() bool { return !r.slow && r.fit >= firstProbation<<(2*r.failures) }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lockstep/internal/outcome"
 )
 
 const twoGroups = `
@@ -46,6 +48,33 @@ func TestAChannelMovesOneSiteAtATime(t *testing.T) {
 	for node, want := range map[string][3]int{"a1": {2, 6, 2}, "a2": {1, 6, 1}, "p1": {1, 3, 0}, "p2": {1, 6, 0}} {
 		if s := c.ShareOf(node); [3]int{len(s.Channels), len(s.Stores), len(s.Packagers)} != want {
 			t.Errorf("%s has the share %+v, want the counts %v", node, s, want)
+		}
+	}
+}
+
+func TestStoresOfTwoGroupsAreLinkedOnlyByAChannelThatBothVoteOn(t *testing.T) {
+	for _, c := range []struct {
+		gate     Gate
+		assigned Assignments
+		want     map[string]string
+	}{
+		{Gate{}, Assignments{Owners: []OwnerAssignment{{Packagers: [2]string{"p2"}}}}, map[string]string{"a1": "a1 b1 c1 a2", "b2": "b1 a2 b2 c2"}},
+		{Gate{}, Assignments{Stores: []Assignment{{Site: 0, From: noon, Store: "a2"}}}, map[string]string{"b1": "a1 b1 c1 a2 b2", "a2": "a1 b1 c1 a2 b2 c2", "b2": "b1 a2 b2 c2"}},
+		{GateAt(outcome.Recorded), Assignments{Stores: []Assignment{{Site: 0, From: noon, Store: "a2"}}}, map[string]string{"b2": "a1 b1 c1 a2 b2 c2"}},
+	} {
+		cluster := *withGoes(t, "")
+		goes := *cluster.Channels[1]
+		goes.Assigned = cluster.Resolve(c.assigned)
+		cluster.Channels, cluster.Gate = []*Channel{&goes}, c.gate
+		cluster.Place()
+		for node, want := range c.want {
+			var names []string
+			for _, s := range cluster.ShareOf(node).Stores {
+				names = append(names, s.Name)
+			}
+			if got := strings.Join(names, " "); got != want {
+				t.Errorf("with %+v, %s deals with %s, want %s", c.assigned, node, got, want)
+			}
 		}
 	}
 }

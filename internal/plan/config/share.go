@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"lockstep/internal/outcome"
 )
 
 // Share is the part of a cluster that one store or packager deals with all the time. It must not be changed.
@@ -11,8 +13,8 @@ type Share struct {
 	// Channels, for a store, are those of its group, since it may hold or be sent slots of any of them.
 	// For a packager, they are those of which it is an owner.
 	Channels []*Channel
-	// Stores, for a store, are those of its group and of the groups that its channels move from or to, at
-	// every site and with itself. For a packager, they are the voters of its channels.
+	// Stores, for a store, are those of its group, with itself; those that vote on a channel with it; and at its own site,
+	// those of every group that its channels touch, to which it may pass uploads on. For a packager, they are the voters of its channels.
 	Stores []Store
 	// Packagers, for a store, are the owners of the channels that it votes on. Any other may link to it too.
 	Packagers []Packager
@@ -48,12 +50,15 @@ func (c *Cluster) ShareOf(node string) *Share {
 
 func (c *Cluster) storeShare(s *Store) *Share {
 	share := &Share{Channels: c.Group(s.Group).Channels}
-	groups, owners := map[string]bool{s.Group: true}, map[string]bool{}
+	groups, fellows, owners := map[string]bool{s.Group: true}, map[string]bool{}, map[string]bool{}
 	for _, ch := range share.Channels {
 		for _, name := range ch.Groups() {
 			groups[name] = true
 		}
-		if slices.Contains(c.Voters(ch), s.Name) {
+		if voters := c.Voters(ch); slices.Contains(voters, s.Name) {
+			for _, name := range voters {
+				fellows[name] = true
+			}
 			for _, region := range c.Regions {
 				for _, name := range c.Owners(region.Name, ch) {
 					owners[name] = true
@@ -61,9 +66,14 @@ func (c *Cluster) storeShare(s *Store) *Share {
 			}
 		}
 	}
+	// An idle link to another site costs as much as several channels, in heartbeats. An older store expects one from each of these groups' stores.
+	isStranger := func(other Store) bool {
+		needsLink := other.Group == s.Group || fellows[other.Name] || !c.Gate.Writes(outcome.Accounted)
+		return other.Site != s.Site && !needsLink
+	}
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		g := c.Group(name)
-		share.Stores = append(share.Stores, g.AllStores()...)
+		share.Stores = append(share.Stores, slices.DeleteFunc(g.AllStores(), isStranger)...)
 		for _, p := range g.Packagers {
 			if owners[p.Name] {
 				share.Packagers = append(share.Packagers, *p)
