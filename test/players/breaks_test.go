@@ -9,28 +9,32 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"lockstep/internal/encoder/synthetic/source"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/operator/local"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/cue"
+	"lockstep/internal/transport/pki"
 	"lockstep/test/players/audience"
 	"lockstep/test/rig"
 )
 
-// fire has the source signal a break that starts about a third of the way into slot n, and returns when it does.
-func (h *house) fire(n timeline.Slot, lasts time.Duration, flags ...string) time.Time {
+// fire has the source signal a break that starts a third of the way into slot n, and returns when it does.
+// It asks the source itself, since the time that the cue command takes to start would move the splice.
+func (h *house) fire(n timeline.Slot, c source.Cue) time.Time {
 	h.t.Helper()
-	in := time.Until(h.channel.Start(n).Add(h.channel.Duration() / 3))
-	said := h.Run(append([]string{"cue", "--channel", h.channel.Name, "--duration", lasts.String(), "--in", in.String()}, flags...)...)
-	start, err := time.Parse(time.RFC3339, regexp.MustCompile(`\S+Z`).FindString(said))
+	simulator := source.Client{HTTP: h.Credentials(pki.OperatorName).Client(h.Config.Source.Name), Address: h.Config.Source.Address}
+	_, err := simulator.Record(h.t.Context(), time.Now()) // opens the connection
 	rig.Must(h.t, err)
-	return start
+	c.Channel, c.In = h.channel.Name, time.Until(h.channel.Start(n).Add(h.channel.Duration()/3))
+	cued, err := simulator.Cue(h.t.Context(), c)
+	rig.Must(h.t, err)
+	return cued.Start
 }
 
 // Some players get the advertisement from a stitcher, and some fetch it as an interstitial, at low latency.
@@ -60,7 +64,7 @@ func TestPlayersShowAnAdvertisementInPlaceOfABreakWhileASiteDies(t *testing.T) {
 	quick.seat(c.Viewers(0), audience.QuickHLSJS, audience.QuickShaka, audience.QuickDashJS)
 
 	opens := guided.now() + 4
-	start := guided.fire(opens, lasts)
+	start := guided.fire(opens, source.Cue{Duration: lasts})
 	rig.Eventually(t, time.Until(start), func() error {
 		return errors.Join(guided.allRegionsList("audio/media.m3u8", []string{"X-ASSET-LIST"}), stitched.allRegionsList("audio/media.m3u8", []string{"SCTE35-OUT"}))
 	})
@@ -152,8 +156,9 @@ func TestPlayersCrossAProtectedBreakThatOnlyItsKeysDivide(t *testing.T) {
 	parts := c.Config.Channels[0]
 	_, nextKeys := parts.KeyPeriod(parts.Slots(h.now() + 5))
 	opens := parts.SegmentOf(nextKeys) - 3
-	start := h.fire(opens, time.Minute, "--return", lasts.String())
-	h.fire(opens+6, lasts, "--cancel", "2s")
+	start := h.fire(opens, source.Cue{Duration: time.Minute, Return: lasts})
+	calledOff := h.channel.Start(opens + 6).Add(h.channel.Duration() / 3)
+	h.Run("cue", "--channel", h.channel.Name, "--duration", lasts.String(), "--in", time.Until(calledOff).String(), "--cancel", "2s")
 	time.Sleep(time.Until(start))
 	c.Processes.At("ashford").Kill()
 	time.Sleep(time.Until(h.channel.Start(opens + 1)))
