@@ -10,7 +10,7 @@ import (
 // The players with the settings that docs/low-latency.md gives.
 var (
 	QuickHLSJS  = Player{Name: "hls.js", Library: "hlsjs", Manifest: "master.m3u8", Mended: true, Setup: `player.config.maxLiveSyncPlaybackRate = 1.1`}
-	QuickShaka  = Player{Name: "shaka-hls", Library: "shaka", Manifest: "master.m3u8", Setup: `player.configure("streaming.liveSync", {enabled: true, targetLatency: 0})`}
+	QuickShaka  = Player{Name: "shaka-hls", Library: "shaka", Manifest: "master.m3u8", Setup: `player.configure("streaming.liveSync", {enabled: true, targetLatency: 0.35, targetLatencyTolerance: 0.05})`}
 	QuickDashJS = Player{Name: "dash.js", Library: "dashjs", Manifest: "low-latency.mpd", Setup: `player.updateSettings({streaming: {liveCatchup: {enabled: true}}})`}
 )
 
