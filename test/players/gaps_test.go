@@ -26,7 +26,7 @@ const (
 // TestGaps puts every player at an exact distance from a gap. experiments/gapsignals measures more cases.
 //
 // At a gap the HLS players race through their variants, and one that is short of a processor loses
-// that race. So no other test runs meanwhile, and each page has a few cores.
+// that race. So no other test runs on its cores, and each page has one.
 func TestGaps(t *testing.T) {
 	all := audience.AllTracks
 	defaults := atGaps
@@ -34,7 +34,7 @@ func TestGaps(t *testing.T) {
 	dash, sound, pictures := defaults[2:], []int{2}, []int{0, 1}
 	browser := launch(t)
 	var playing errgroup.Group
-	playing.SetLimit(max(2, runtime.NumCPU()/4))
+	playing.SetLimit(min(8, max(2, runtime.NumCPU())))
 	play := func(into time.Duration, extra allowances, trials []trial) {
 		for _, trial := range trials {
 			trial.gap.Into = into

@@ -37,7 +37,10 @@ const log = (line) => void record.log.push(`${((Date.now() - record.started) / 1
 /** Reads the top row of blocks: a dark guard, then the bits. @param {VideoFrame} frame */
 function barCode(frame) {
   const { width } = strip.canvas;
-  strip.drawImage(frame, 0, BLOCK / 2, width, 1, 0, 0, width, 1);
+  // Whatever is drawn is first converted to RGB whole, so the frame is cut down to two lines.
+  const lines = new VideoFrame(frame, { visibleRect: { x: 0, y: BLOCK / 2, width: frame.visibleRect?.width, height: 2 } });
+  strip.drawImage(lines, 0, 0, width, 1, 0, 0, width, 1);
+  lines.close();
   const { data } = strip.getImageData(0, 0, width, 1);
   const level = (/** @type {number} */ block) => data[4 * (block * BLOCK + BLOCK / 2) + 1];
   let number = 0;
@@ -66,10 +69,15 @@ function onPicture() {
 
 video.autoplay = true;
 video.requestVideoFrameCallback(onPicture);
-for (const name of ["waiting", "seeking", "playing", "ended", "error"]) {
+for (const name of ["seeking", "playing", "ended", "error"]) {
   video.addEventListener(name, () => log(`${name} at ${video.currentTime.toFixed(3)} ${video.error?.message ?? ""}`));
 }
-video.addEventListener("waiting", () => record.waits.push(Date.now()));
+video.addEventListener("waiting", () => {
+  record.waits.push(Date.now());
+  const { buffered } = video;
+  const ranges = Array.from({ length: buffered.length }, (_, i) => `${buffered.start(i).toFixed(3)} to ${buffered.end(i).toFixed(3)}`);
+  log(`waiting at ${video.currentTime.toFixed(3)}, with ${ranges.join(" and ") || "nothing"} buffered, at ${new Date().toISOString()}`);
+});
 // A failure's log then says whether the player or the origin was slow.
 new PerformanceObserver((fetches) => {
   for (const { name, duration } of fetches.getEntries()) {
