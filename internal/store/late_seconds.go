@@ -17,6 +17,7 @@ func (s *Store) hearLateOffer(p *health.Peer, topic wire.Topic, offer *wire.Late
 		s.lateCopies.HearHolder(p, key, offer)
 		return
 	}
+	s.book.LateCopies.NoteUpload(key, offer)
 	if ch := s.channels[topic.ID]; ch != nil && ch.Fingerprint == topic.Fingerprint && ch.track(offer.Track) != nil {
 		if t := ch.track(offer.Track).lateCopies; t.Confirm(p, offer) || !t.Admits(offer.Slot) {
 			return

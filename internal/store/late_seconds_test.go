@@ -212,3 +212,18 @@ func TestThatVerdictComesAsSoonAsTheFirstStoreIsKnownToBeLost(t *testing.T) {
 		t.Errorf("b offers %+v", offer)
 	}
 }
+
+func TestASiteThatHasFetchedOneCopyOfABacklogJudgesItByTheOffersOfTheRest(t *testing.T) {
+	r, _ := withOldGaps(t)
+	a, b := r.hosts[0], r.hosts[1]
+	for n := timeline.Slot(105); n < 110; n++ {
+		a.sendLate(n, "late")
+		r.feed(100 * time.Millisecond)
+		b.stalled = true
+	}
+	a.loseDisk()
+	r.feed(10 * time.Second)
+	if b.expectLate(105, "late"); b.holdsLate(106, "late") {
+		t.Error("b has fetched another copy too")
+	}
+}

@@ -88,6 +88,7 @@ type Book struct {
 	lostAt   time.Duration
 	archives map[string]uint64 // the id by which each region last asked
 	visits   minheap.Heap[visit]
+	heard    heardUploads
 }
 
 // channel exists while it has entries.

@@ -118,8 +118,8 @@ func (b *Book) paceAround(e *entry) *Pace {
 		if n > e.Slot && n > pace.present.last.Slot+quietSegments*parts {
 			break
 		}
-		if other := b.find(Key{e.Channel, e.Track, n}); other != nil && other.Maker == e.Maker && other.Upload.Segment != 0 {
-			pace.Note(Upload{Slot: n, Behind: other.Upload.Behind, IsOld: true, Segment: e.Upload.Segment, Parts: parts})
+		if behind, isKnown := b.uploadOf(upload{Key{e.Channel, e.Track, n}, e.Maker}); isKnown {
+			pace.Note(Upload{Slot: n, Behind: behind, IsOld: true, Segment: e.Upload.Segment, Parts: parts})
 		}
 	}
 	return pace

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/protocol/wire"
-	"lockstep/test/openbug"
 )
 
 func TestACopyWaitsForNoVerdictOnASlotThatTheArchivesHaveNoUseFor(t *testing.T) {
@@ -25,16 +25,35 @@ func TestACopyWaitsForNoVerdictOnASlotThatTheArchivesHaveNoUseFor(t *testing.T) 
 	}
 }
 
-// Its neighbours went to the third site, so nothing here shows that it was part of a backlog.
+// Its neighbours went to the third site, and this one only heard of them.
 func TestALoneSecondCopyReachesTheArchivesThoughItsFirstIsLost(t *testing.T) {
-	bug := openbug.Expect(t, "lone-second-copy-stays-doubted", "is offered to no archive")
+	for gains, isBacklog := range map[time.Duration]bool{time.Second: true, 0: false} {
+		var book Book
+		key, c := Key{Channel: 1, Slot: 7}, Copy{Value: outcome.Of([]byte("late"))}
+		offerOf := func(n timeline.Slot) *wire.LateOffer {
+			upload := wire.LateUpload{Behind: time.Hour - time.Duration(n)*gains, Segment: time.Second, Parts: 1}
+			return &wire.LateOffer{LateCopy: wire.LateCopy{Slot: n, Value: c.Value}, Unjudged: true, Upload: upload}
+		}
+		for n := key.Slot - 2; n <= key.Slot+2; n++ {
+			book.NoteUpload(Key{Channel: 1, Slot: n}, offerOf(n))
+		}
+		book.Take(key, c, OriginOf(offerOf(key.Slot)), 0)
+		book.HearOffer(key, "first", offerOf(key.Slot), 0)
+		book.LoseStore("first", time.Second)
+		book.Visit(key, Scene{Now: 30 * time.Second, Patience: 5 * time.Minute})
+		if due := book.DueTo(Archive{"north", 1}, key.Channel, nil); (len(due) == 1 && !due[0].Doubted) != isBacklog {
+			t.Errorf("where each upload gains %v, the archives are offered %+v", gains, due)
+		}
+	}
+}
+
+func TestTheUploadsThatAreHeardOfAreBounded(t *testing.T) {
 	var book Book
-	key, c := Key{Channel: 1, Slot: 7}, Copy{Value: outcome.Of([]byte("late"))}
-	book.Take(key, c, Origin{Second: true, Verdict: Doubted, Upload: wire.LateUpload{Behind: time.Hour, Segment: time.Second, Parts: 1}}, 0)
-	book.HearOffer(key, "first", &wire.LateOffer{LateCopy: wire.LateCopy{Slot: key.Slot, Value: c.Value}, Unjudged: true}, 0)
-	book.LoseStore("first", time.Second)
-	book.Visit(key, Scene{Now: 30 * time.Second, Patience: 5 * time.Minute})
-	if due := book.DueTo(Archive{"north", 1}, key.Channel, nil); len(due) == 0 {
-		bug.Error("after 30 s the copy is offered to no archive")
+	for n := range timeline.Slot(3 * mostHeard) {
+		book.NoteUpload(Key{Slot: n}, &wire.LateOffer{Unjudged: true, Upload: wire.LateUpload{Segment: time.Second}})
+	}
+	_, knowsRecent := book.uploadOf(upload{Key: Key{Slot: 2 * mostHeard}})
+	if kept := len(book.heard.newer) + len(book.heard.older); kept > 2*mostHeard || !knowsRecent {
+		t.Errorf("%d are kept, and a recent one is: %v", kept, knowsRecent)
 	}
 }
