@@ -26,7 +26,7 @@ An input that is off air catches up with a new anchor, unless the one on air has
 
 ## What it costs
 
-A channel that is ahead reaches its booked end sooner, by up to 30 s. What comes in that time stays in files, and does not air. Moving the end would take the control log.
+A channel that is ahead reaches its booked end sooner, by up to 30 s. So the control log's leader [extends it](bugs/channel-that-is-ahead-ends-early.md), where there is time.
 Its segments' dates are ahead by as much. A feed that never stops or gets late again stays ahead.
 
 ## What went wrong

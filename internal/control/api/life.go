@@ -18,7 +18,7 @@ import (
 	"lockstep/internal/plan/config"
 )
 
-// How often the log's leader should call FollowInputs, NoteProgress and NoteRecorded.
+// How often the log's leader should call FollowInputs, FollowLeads and NoteProgress, and NoteRecorded.
 const (
 	InputsEvery   = 250 * time.Millisecond
 	ProgressEvery = time.Second
@@ -66,6 +66,17 @@ func (s *Server) FollowInputs(ctx context.Context) error {
 				return d.StartWithPush(ch.Name, cameAt)
 			}
 			return nil
+		}
+	})
+	return s.commitEach(ctx, edits)
+}
+
+// FollowLeads extends the channels that would end before the clocks have reached their ends.
+func (s *Server) FollowLeads(ctx context.Context) error {
+	edits := map[string]func(*draft.Draft) error{}
+	s.eachBegun(func(room *load.Room, ch *config.Channel, _ state.Life) {
+		if draft.MayEndEarly(ch, room.Now()) {
+			edits[ch.Name] = func(d *draft.Draft) error { return d.PutOffEnd(ch.Name) }
 		}
 	})
 	return s.commitEach(ctx, edits)

@@ -23,6 +23,8 @@ type edit struct {
 	reports bool
 	assigns bool // see onlyAssigns
 
+	endByClocks time.Time // see setOwnEnd
+
 	was, is *config.Channel // nil where there is no channel
 }
 
@@ -185,9 +187,7 @@ func (d *Draft) EndChannel(name string) error {
 	case end >= joined.End:
 		return nil
 	}
-	keys := record.Keys.Keys()
-	keys["end"] = timeText(joined.Start(end))
-	return d.SetChannel(name, keys)
+	return d.setOwnEnd(record, joined.Start(end), joined.Start(end).Add(-ch.Ahead))
 }
 
 // DeleteChannel takes a channel out of the plan. Its recording is then no longer served.

@@ -227,6 +227,7 @@ func (d *Draft) complete(e *edit, old, next *config.Topology) {
 		d.completeRestored(e)
 	}
 	e.noteFormerEnd()
+	e.noteEndByClocks()
 	r.Assigned, ch.Assigned = r.Assigned.WithinEndOf(ch), ch.Assigned.WithinEndOf(ch)
 	r.BlackoutStarts = KeptBlackoutStarts(ch)
 	d.keepCuts(e)

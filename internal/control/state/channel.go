@@ -68,6 +68,8 @@ type Channel struct {
 	FormerEnd time.Time `json:"former_end,omitzero"`
 	// EndedEarly says that its stores missed an extension, and that its end is now the one which they decided.
 	EndedEarly bool `json:"ended_early,omitempty"`
+	// EndByClocks is the time that its end stands for, if that allows for its being ahead. It is written from version outcome.Accounted on.
+	EndByClocks time.Time `json:"end_by_clocks,omitzero"`
 	// Ahead is config.Channel's. It stays as it was at the channel's end.
 	Ahead time.Duration `json:"ahead_ns,omitempty"`
 	// Reached is unused. Some logs have it, and their state must read and hash as it did.

@@ -77,6 +77,7 @@ func (m *member) followLives(ctx context.Context) {
 		})
 	}
 	rounds.Go(func() { keep(api.InputsEvery, m.api.FollowInputs) })
+	rounds.Go(func() { keep(api.ProgressEvery, m.api.FollowLeads) })
 	rounds.Go(func() { keep(api.ProgressEvery, m.api.NoteProgress) })
 	rounds.Go(func() { keep(api.RecordedEvery, m.api.NoteRecorded) })
 	keep(api.InputsEvery, func(ctx context.Context) error { m.webhooks.Send(ctx); return nil })
