@@ -29,6 +29,7 @@ type judge struct {
 	allowsForeign bool
 	newest        timeline.Slot
 	lead          time.Duration               // by which the plan's offset puts the channel ahead of true time
+	skipped       time.Duration               // by which every clock has been put forward, so that the channel follows
 	versions      map[uint64]uint64           // the digest of each decision, by its number
 	decidedBy     map[outcome.AnchorID]uint64 // the first decision by which an encoder was given each anchor
 	noticed       uint64                      // the last decision that was sent to a store which is handing over
@@ -70,6 +71,9 @@ func (w *world) made(by *site, input anchor.Input, n timeline.Slot, first pictur
 	}
 	w.expect(!first.foreign || w.allowsForeign, "site %d made slot %d of another programme", by.index, n)
 	ahead := w.channel.Segment.Times(n) - first.takenAt - w.lead
+	if ahead > w.skipped/2 {
+		ahead -= w.skipped
+	}
 	w.expect(ahead.Abs() < nearTrueTime, "slot %d of the %s is %v ahead of when its pictures were taken", n, input, ahead)
 	waited := w.trueTime() - first.takenAt - w.channel.Duration() - by.paths[input].delay
 	w.slots[input][n] = madeSlot{first, a, slot.by.With(by.index), slot.inTime || waited <= inTime}

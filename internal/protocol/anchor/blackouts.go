@@ -113,7 +113,7 @@ func (v *Voter) leadsNow(next *Decision, s *Scene) []time.Duration {
 	for i := range Inputs {
 		series := next.series(i, next.lastAnchor(i).Series)
 		for n := 1; n < len(series); n++ {
-			if series[n].From >= s.slotAt(v.channelTime(s))-s.Channel.Slots(1) { // a step forward repeats pictures
+			if series[n].From >= s.slotAt(v.channelTime(s))-s.Channel.Slots(1) && series[n].From == series[n-1].Until { // a step forward repeats pictures, unless it skips slots
 				all = append(all, max(between(series[n-1].Offset, series[n].Offset), 0))
 			}
 		}

@@ -44,6 +44,10 @@ func (v *Voter) keepTime(s *Scene) {
 			times = append(times, p.Clock.Channel+s.Now-p.heardAt)
 		}
 	}
+	skipped := v.decision.lastSkip(s)
+	for i, t := range times {
+		times[i] = skipped.past(t, s)
+	}
 	slices.Sort(times)
 	// Of two feeds the later is the less delayed. Of two hosts the earlier is safer, since stores hold back slots that have yet to happen.
 	now := times[(len(times)-1)/2]
@@ -57,6 +61,7 @@ func (v *Voter) keepTime(s *Scene) {
 	if best != ByMemory || !v.clock.remembered {
 		v.clock = ownClock{now - s.Now, best >= ByMemory}
 	}
+	v.clock.shift = skipped.past(v.channelTime(s), s) - s.Now
 	ahead := v.channelTime(s) - s.Host
 	if v.clock.remembered && (!v.timed || (ahead-v.ahead).Abs() > leastJump/4) {
 		v.timed, v.ahead, v.dirty = true, ahead, true

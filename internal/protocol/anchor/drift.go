@@ -24,7 +24,7 @@ func (v *Voter) proposeCorrection(next *Decision, i Input, words sightings, s *S
 	if limit = max(limit, s.coarseness()); len(words) < outcome.Sites {
 		limit *= patienceForSite // one that is only cut off would go on by the old anchor
 	}
-	drifts := len(placed) > 0 && last.Series != 0 && last.From <= s.slotAt(now) && drift.Abs() > limit
+	drifts := len(placed) > 0 && last.Series != 0 && last.From <= s.slotAt(now) && drift.Abs() > limit && !v.farBehind.running
 	hasDrifted := v.drifting[i].note(drifts, s.Now) >= driftAfter
 	moved := placed.withKeyframesOff(last, s)
 	isFarBehind := i != v.active(s) && drift < -leastSlip && next.Room > 0 // as when the active input has caught up

@@ -122,7 +122,7 @@ func (v *Voter) isFarFromPeers(i Input, s *Scene) bool {
 	in := &v.inputs[i]
 	now, known := v.feedTime(i, s)
 	decided := len(v.decision.Anchors[i]) > 0
-	isFar := known && in.series == in.placedSeries && (now-v.channelTime(s)).Abs() > maxDelay+leastSlip
+	isFar := known && in.series == in.placedSeries && v.behindChannel(now, s).Abs() > maxDelay+leastSlip
 	return decided && isFar && (in.Series == 0 || v.isContradicted(i, s))
 }
 
@@ -221,7 +221,7 @@ func (v *Voter) notePlaced(i Input, s *Scene) {
 	in.placed, in.placedSeries, v.absence.stood[i] = in.reading, in.series, 0
 	now, _ := v.feedTime(i, s)
 	in.reached = now - (s.Now - in.reading.at) - in.Silent - in.Behind
-	delay := clamped(v.channelTime(s)-now, maxDelay)
+	delay := clamped(v.behindChannel(now, s), maxDelay)
 	if v.clock.remembered && (delay-v.delays[i]).Abs() > leastJump/8 {
 		v.delays[i], v.dirty = delay, true
 	}

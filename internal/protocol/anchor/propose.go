@@ -83,6 +83,8 @@ func (v *Voter) propose(s *Scene) *Decision {
 		selected := proposeSelection(&next, i, words[i])
 		changed = changed || anchored || selected
 	}
+	next.makeSkip(v.decision.lastSkip(s))
+	changed = v.proposeSkip(&next, words[v.active(s)], s) || changed
 	switched, madeRoom := v.proposeSwitch(&next, words, s), v.proposeRoom(&next, s)
 	asked, moved := v.proposeAsked(&next, s), v.proposeMove(&next, words[v.active(s)], s)
 	if !changed && !switched && !madeRoom && !asked && !moved {
@@ -104,6 +106,9 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	chosen := asking[(len(asking)-1)/2]
 	if len(asking) > 1 && len(words.that(Placed)) > 0 && asking.mayBeDelayedFrom(next.lastAnchor(i)) && !v.placesBoth(i, asking, s) {
 		return false // it would only put one site in another's place, and the other two would ask again
+	}
+	if v.straddlesSkip(chosen, max(words.reached(), asking.join().Free), s) {
+		return false
 	}
 	thirdMayAsk := next.lastAnchor(i).Series == 0 && len(asking) == 2 && len(words.that(Arriving)) > 0
 	if thirdMayAsk && !v.placesBoth(i, asking, s) {

@@ -42,6 +42,8 @@ const (
 	maxStep = 500 * time.Millisecond
 	// mostAhead is how far ahead of the hosts' clocks a channel may get so as to skip no picture. It is more than a gateway waits for a push.
 	mostAhead = 30 * time.Second
+	// leastSkip is how far behind the hosts' clocks a channel must be to skip to them, if max_source_skew is less.
+	leastSkip = 2 * time.Minute
 	// longestHoldUp is how long a feed must stay late before that is put down to its source, and not to a queue that may yet clear.
 	longestHoldUp = 10 * time.Minute
 	// driftAfter is how long drift must show. A message that was held up looks like it for a moment.

@@ -67,6 +67,7 @@ type Voter struct {
 	ballot    ballot
 	drifting  [Inputs]stopwatch
 	tooWide   stopwatch // see proposeMove
+	farBehind stopwatch // see proposeSkip
 
 	told           news
 	toldAt, newsAt time.Duration
