@@ -42,7 +42,7 @@ ffmpeg pushed numbered pictures by RTMP to `lockstep up` on a busy machine, one 
 ## What is left
 
 - [A copied sender that keeps reconnecting within a segment](bugs/copied-reconnects-add-up.md) loses segments.
-- [Pushes that wait for an anchor](bugs/push-replaced-before-its-anchor.md) can lose pictures if they are many, or are moved far.
+- [Pushes that wait for an anchor](bugs/push-replaced-before-its-anchor.md) can lose pictures if there are over 255.
 - If the size changes at the reconnect and a track has a `preset`, the absence ends with one frame of the old push's last keyframe.
 
 ## A second reading

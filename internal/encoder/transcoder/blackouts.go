@@ -23,11 +23,11 @@ type made struct {
 	segment uploader.Segment
 }
 
-// upload hands one over, unless it is complete and the voters have yet to record a move that hides it. Stores then wait for it as for any
-// that is growing, and its input stays on the tape. No more can wait than that move hides.
+// upload hands one over, unless it is complete and the voters have yet to record a move that hides it, or to say whose it is (padded.go).
+// Stores then wait for it as for any that is growing, and its input stays on the tape. No more can wait than that move hides, and one segment.
 func (c *common) upload(m made) {
 	isComplete := m.segment.State == uploader.Complete
-	if isComplete && c.follower.KeepsBack(m.slot, m.slot+1, c.cfg) {
+	if isComplete && (c.follower.KeepsBack(m.slot, m.slot+1, c.cfg) || m.feed.padding.has(m.slot)) {
 		c.unaired.keptBack = append(c.unaired.keptBack, m)
 		return
 	}

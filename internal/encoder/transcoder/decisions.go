@@ -18,6 +18,7 @@ func (f *feed) takeAnchors() (changed bool) {
 	if len(given) > 0 {
 		newest := given[len(given)-1]
 		f.log.Info("the feed has an anchor", "from_slot", newest.From, "offset", newest.Offset)
+		f.settlePadding(given[0])
 		if len(f.join.Replaced) > 0 {
 			f.placeReplaced(given[0])
 			f.join.Replaced = nil

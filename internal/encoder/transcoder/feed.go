@@ -80,6 +80,7 @@ type feed struct {
 	credit     credit
 	concealed  concealment
 	join       join
+	padding    padding
 
 	runs       []*Run
 	stalls     []stall
@@ -356,6 +357,7 @@ func (f *feed) tick() {
 	f.demux(nil)
 	f.reportFaults()
 	f.tendHeld()
+	f.tendPadding()
 	if !f.hasTurn(f.current()) {
 		f.encodingAt = now.Mono
 	}

@@ -134,6 +134,7 @@ func (f *feed) tendHeld() {
 	}
 	awaitsAnchor := !f.clock.timed && len(f.kept.events) > 0 && f.kept.age(f.now.Mono) < keepFor/2
 	if len(f.join.held) > 0 && !awaitsAnchor && (!f.clock.timed || f.current() > f.join.last) {
+		f.notePadding()
 		f.padHeld()
 	}
 }

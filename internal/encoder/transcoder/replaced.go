@@ -55,7 +55,7 @@ func (rec *recorder) replaced() (present extent, before []extent) {
 	if len(all) == 0 || all[len(all)-1].stretch != rec.stretch {
 		return extent{}, nil
 	}
-	present, before = all[len(all)-1], all[max(len(all)-1-anchor.MaxReplaced, 0):len(all)-1]
+	present, before = all[len(all)-1], all[max(len(all)-1-rec.feed.mostReplaced, 0):len(all)-1]
 	return present, slices.DeleteFunc(before, func(e extent) bool { return max(rec.feed.channelNow()-e.cameAt, e.lasts) > anchor.WaitsFor })
 }
 

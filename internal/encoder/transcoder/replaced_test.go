@@ -13,7 +13,6 @@ import (
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/anchor"
-	"lockstep/test/openbug"
 )
 
 // push is one that comes after an absence. Both are counted in frames.
@@ -291,18 +290,19 @@ func TestARestartOfAllEncodersAsWaitingPushesArePlacedCostsNoPicture(t *testing.
 func TestPushesThatWaitAreAiredHoweverManyAndWheneverTheirAnchorComes(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		edit       func(*config.Channel)
-		pushes     []push
-		from, upTo int // of the pictures that were sent after the first 215, the ones that the bug may cost
+		edit   func(*config.Channel)
+		pushes []push
 	}{
-		"too many":         {func(*config.Channel) {}, slices.Repeat([]push{{45, 10}}, anchor.MaxReplaced+2), 0, 10},
-		"as the hold ends": {inTwoParts, []push{{62, 4}, {118, 8}, {0, 8}}, 0, 4},
+		"one more than a decision had room for": {func(*config.Channel) {}, slices.Repeat([]push{{45, 10}}, anchor.MaxAnchors+1)},
+		"three times as many":                   {func(*config.Channel) {}, slices.Repeat([]push{{45, 10}}, 3*anchor.MaxAnchors)},
+		"as the hold ends":                      {inTwoParts, []push{{62, 4}, {118, 8}, {0, 8}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := reconnectsIn(t, c.edit)
 			r.send(215)
 			r.pushWhileStoresAreAway(0, c.pushes...)
-			r.expectAllBut(openbug.Expect(t, "push-replaced-before-its-anchor", "are not aired"), 215+c.from, 215+c.upTo)
+			r.expectAll(0, 1, 2)
+			r.expectInOrder(t)
 		})
 	}
 }

@@ -57,19 +57,20 @@ type Transcoder struct {
 
 // common is what a channel's feeds share.
 type common struct {
-	out         *uploader.Channel
-	launch      func(*Run) Process
-	examine     func(mpegts.Doubt, func(bool))
-	tape        *tape.Tape
-	unaired     *unaired
-	cfg         *config.Channel
-	now         timeline.Instant // of the call under way
-	follower    *anchor.Follower
-	switches    anchor.Switches // that the runs go by
-	fill        fill
-	opening     opening
-	resuming    func(*feed)                 // called before a keyframe starts runs
-	losingSound func(*feed, *mpegts.Stream) // and as a loss shows in a sound
+	out          *uploader.Channel
+	launch       func(*Run) Process
+	examine      func(mpegts.Doubt, func(bool))
+	tape         *tape.Tape
+	unaired      *unaired
+	cfg          *config.Channel
+	now          timeline.Instant // of the call under way
+	follower     *anchor.Follower
+	switches     anchor.Switches // that the runs go by
+	fill         fill
+	opening      opening
+	mostReplaced int                         // pushes that a join may list
+	resuming     func(*feed)                 // called before a keyframe starts runs
+	losingSound  func(*feed, *mpegts.Stream) // and as a loss shows in a sound
 }
 
 // New returns a Transcoder. Call Configure next.
@@ -90,6 +91,7 @@ func (t *Transcoder) Configure(cfg *config.Channel, maxSkew time.Duration, tenur
 	if t.maxSkew = maxSkew; t.writes(outcome.Accounted) {
 		t.follower.MostAhead = anchor.MostAhead(maxSkew)
 	}
+	t.mostReplaced = anchor.MostReplaced(t.writes(outcome.Accounted))
 	if t.cfg != nil {
 		cfg = cfg.Finishing(t.cfg, t.timeTeller().current())
 	}
@@ -169,7 +171,6 @@ func (t *Transcoder) followVoters() {
 	for _, f := range t.feeds {
 		f.startReading()
 	}
-	t.uploadKeptBack()
 	switched := t.takeSwitches()
 	for _, f := range t.all() {
 		anchored := f.takeAnchors()
@@ -177,6 +178,7 @@ func (t *Transcoder) followVoters() {
 			f.trimRuns()
 		}
 	}
+	t.uploadKeptBack()
 	t.handOver()
 	if switched {
 		t.cutDeadFeeds()

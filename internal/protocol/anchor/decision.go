@@ -77,14 +77,21 @@ func (d *Decision) code(c *codec.Coder) {
 	}
 }
 
-// addAnchor ends an input's anchors where a new one starts, and drops any that would have started later.
+// addAnchor is appendAnchor, and drops the oldest if the input has no room for more.
 func (d *Decision) addAnchor(input Input, next Anchor) {
+	most := max(MaxAnchors, len(d.Anchors[input]))
+	d.appendAnchor(input, next)
+	d.Anchors[input] = newest(d.Anchors[input], most)
+}
+
+// appendAnchor ends an input's anchors where a new one starts, and drops any that would have started later.
+func (d *Decision) appendAnchor(input Input, next Anchor) {
 	kept := slices.DeleteFunc(slices.Clone(d.Anchors[input]), func(a Anchor) bool { return a.From >= next.From })
 	if len(kept) > 0 {
 		kept[len(kept)-1].Until = min(kept[len(kept)-1].Until, next.From)
 	}
 	next.Until = config.Forever
-	d.Anchors[input] = newest(append(kept, next), MaxAnchors)
+	d.Anchors[input] = append(kept, next)
 }
 
 // addSwitch does the same for the active input.

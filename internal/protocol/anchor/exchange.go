@@ -10,7 +10,7 @@ import (
 
 // Limits of what is recorded and sent. Of anchors and switches, the newest are kept.
 const (
-	MaxAnchors  = 16 // of one input
+	MaxAnchors  = 16 // of one input, unless more pushes are placed at once
 	MaxSwitches = 16
 	MaxListed   = 64
 	MaxLabel    = 32
@@ -160,7 +160,7 @@ func (a *Answer) Code(c *codec.Coder) {
 }
 
 func codeAnchors(c *codec.Coder, all *[]Anchor) {
-	codeList(c, all, MaxAnchors, func(c *codec.Coder, a *Anchor) {
+	codeList(c, all, MaxReplaced+1, func(c *codec.Coder, a *Anchor) {
 		codec.Int(c, &a.From)
 		codec.Int(c, &a.Until)
 		codeTimestamp(c, &a.Offset)

@@ -122,7 +122,7 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	next.Firsts[i] = earliest.First
 	began := anchor.Place(earliest.First, now)
 	unmoved := advanced(chosen.Fit, v.towardsClocks(i, s))
-	before := next.lastAnchor(i)
+	before, kept := next.lastAnchor(i), MaxAnchors
 	switch join := asking.join(); {
 	case join.isStated():
 		if best := words.join(); best.After > join.After { // the third site has yet to ask
@@ -131,7 +131,8 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 		join.Replaced = join.Replaced[next.airedElsewhere(i, join.Replaced, unmoved, asking, s):]
 		// No site may have finished a slot of the new anchor's by the old one.
 		join.Free = max(join.Free, s.Channel.Segment.Times(s.slotAt(words.reached())))
-		anchor.Series += uint64(len(join.Replaced))
+		anchor.Series = max(anchor.Series, max(before.Series, plannedSeries)+1+uint64(len(join.Replaced)))
+		kept = max(kept, len(join.Replaced)+1)
 		join.Free = v.anchorReplaced(next, i, anchor, unmoved, join, words, s)
 		anchor = v.joined(next, i, anchor, join, chosen.Shown, words, s)
 	case s.Channel.Feed.Conceal: // the encoders fill the segment in which a time base begins; the other input, or none, has made the one before
@@ -151,7 +152,8 @@ func (v *Voter) proposeSeries(next *Decision, i Input, words sightings, s *Scene
 	}
 	v.noteMove(next, anchor, moved, s)
 	v.noteMove(next, anchor, putOff, s)
-	next.addAnchor(i, anchor)
+	next.appendAnchor(i, anchor)
+	next.Anchors[i] = newest(next.Anchors[i], kept)
 	return true
 }
 

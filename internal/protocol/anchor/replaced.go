@@ -11,8 +11,16 @@ import (
 // An encoder asks for an anchor only for its newest time base. Its Join lists the pushes that were replaced before they had one, and
 // the same decision joins each of those to the one before, where it came. Their series count up to the newest's, which tells them apart.
 
-// MaxReplaced is how many a Join lists. A decision has room for no more.
-const MaxReplaced = MaxAnchors - 1
+// MaxReplaced is how many a Join lists. The decision that places them keeps all their anchors, until the next series.
+const MaxReplaced = 255
+
+// MostReplaced returns how many an encoder may list. 9b6c3242 reads no more than its decisions have room for.
+func MostReplaced(isAccounted bool) int {
+	if isAccounted {
+		return MaxReplaced
+	}
+	return MaxAnchors - 1
+}
 
 // Replaced is such a push.
 type Replaced struct {
@@ -45,7 +53,7 @@ func (v *Voter) anchorReplaced(next *Decision, i Input, newest Anchor, unmoved t
 		}
 		j.Free = after.Free
 		v.noteMove(next, a, start-came, s)
-		next.addAnchor(i, a)
+		next.appendAnchor(i, a)
 	}
 	return j.Free
 }
