@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 )
 
@@ -54,6 +55,29 @@ func TestAFeedThatBeganLateAirsNothingOfABlackoutAsItCatchesUp(t *testing.T) {
 					}
 				}
 			})
+		}
+	}
+}
+
+// Held runs read the brief push by its own anchor, which says nothing of how far ahead the newest is.
+func TestABriefPushBeforeTheNewestLengthensNoBlackout(t *testing.T) {
+	t.Parallel()
+	for _, absent := range []int{3, 30} {
+		w := watch(newReconnects(t, false))
+		w.blackOut(2, 4)
+		w.send(255)
+		w.setStoresAway(true)
+		w.leave(3, true)
+		w.send(10)
+		w.leave(absent, true)
+		w.a.shift += timeline.PTSOf(time.Hour)
+		w.send(30)
+		w.setStoresAway(false)
+		w.send(4 * perSlot)
+		for _, m := range w.at[0].voter.Decision().Moves {
+			if m.Later > 1 {
+				t.Errorf("the voters have recorded %+v", m)
+			}
 		}
 	}
 }

@@ -51,9 +51,9 @@ func (c *clocks) hear(a *Answer, now time.Duration) {
 	}
 }
 
-// NoteLeap asks for the move that an input's pictures need, if some have leapt ahead. The anchor is the one that places the newest.
+// NoteLeap asks for the move that an input's pictures need, if some have leapt ahead. It passes over an anchor of an earlier time base.
 func (f *Follower) NoteLeap(input Input, by Anchor, ch *config.Channel) {
-	if b := &f.inputs[input].base; b.leap.isPending {
+	if b := &f.inputs[input].base; b.leap.isPending && slices.Contains(f.inputs[input].anchors, by) {
 		now := f.Now(b.lastAt)
 		// No picture has had a greater lead than one would that came so much sooner than the newest.
 		f.Need(f.MoveFor(ch.Segment.Into(by.Place(b.leap.first, now)), by.Place(b.last, now), b.lastAt-(b.leap.lead-b.lead), ch), ch)
