@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -73,7 +72,7 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.Exit(func(code int) { os.Exit(min(code, 1) * client.ExitMistake) }), // it fails only for a mistake in the arguments
 		kong.Vars{"version": "lockstep " + monitor.Version()})
-	relaxTimers(slices.Contains([]string{"store", "packager", "encoder", "source"}, parsed.Command()))
+	relaxTimers(parsed.Command())
 
 	flush := func() {}
 	if _, ok := parsed.Selected().Target.Addr().Interface().(service); ok {

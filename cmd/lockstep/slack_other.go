@@ -2,4 +2,4 @@
 
 package main
 
-func relaxTimers(bool) {}
+func relaxTimers(string) {}
