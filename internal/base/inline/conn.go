@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// sendBytes is how much of a request is gathered before any is sent.
-	sendBytes = 512 << 10
+	// sendBytes is how much of a request is gathered before any is sent. With TLS the socket does that, and sealBytes
+	// are encrypted at a time, which stay in the processor's cache.
+	sendBytes, sealBytes = 512 << 10, 64 << 10
 	// maxHeadBytes bounds an answer's head, with any interim answers before it.
 	maxHeadBytes = 1 << 20
 )
@@ -28,7 +29,8 @@ const (
 var (
 	errUnanswered = errors.New("the connection was lost before any answer")
 
-	writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, sendBytes) }}
+	largeWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, sendBytes) }}
+	smallWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, sealBytes) }}
 )
 
 // conn carries one request at a time.
@@ -80,6 +82,21 @@ func (c *conn) exchange(req *http.Request) (*http.Response, error) {
 
 // send leaves a request unfinished if its body fails.
 func (c *conn) send(req *http.Request) error {
+	if !c.to.secure {
+		return c.writeThrough(&largeWriters, req)
+	}
+	var unwritten error
+	err := c.plain.Gather(func() error { // or each TLS record would take a system call
+		unwritten = c.writeThrough(&smallWriters, req)
+		return unwritten
+	})
+	if unwritten == nil {
+		c.writeErr = err
+	}
+	return err
+}
+
+func (c *conn) writeThrough(writers *sync.Pool, req *http.Request) error {
 	out := writers.Get().(*bufio.Writer)
 	out.Reset(c)
 	defer func() {
@@ -93,17 +110,9 @@ func (c *conn) send(req *http.Request) error {
 	return out.Flush()
 }
 
-// Write sends what has been gathered.
+// Write tells the connection's failures from a body's.
 func (c *conn) Write(p []byte) (sent int, _ error) {
-	write := func() (err error) {
-		sent, err = c.stream.Write(p)
-		return err
-	}
-	if c.to.secure {
-		c.writeErr = c.plain.Gather(write) // or each TLS record would take a system call
-	} else {
-		c.writeErr = write()
-	}
+	sent, c.writeErr = c.stream.Write(p)
 	return sent, c.writeErr
 }
 

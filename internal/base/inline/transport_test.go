@@ -111,15 +111,21 @@ func saying(t *testing.T, text string, stays bool) *client {
 	})
 }
 
-func TestBodiesCrossWholeOnOneConnection(t *testing.T) {
-	for _, newServer := range []func(http.Handler) *httptest.Server{httptest.NewServer, httptest.NewTLSServer} {
-		server := newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			body, _ := io.ReadAll(r.Body)
-			_, _ = w.Write(body)
-		}))
-		defer server.Close()
+func plainAndSecure(t *testing.T, answer http.HandlerFunc) (clients []*client) {
+	for _, server := range []*httptest.Server{httptest.NewServer(answer), httptest.NewTLSServer(answer)} {
+		t.Cleanup(server.Close)
 		c := newClient(t, server.URL)
 		c.like.TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig
+		clients = append(clients, c)
+	}
+	return clients
+}
+
+func TestBodiesCrossWholeOnOneConnection(t *testing.T) {
+	for _, c := range plainAndSecure(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		_, _ = w.Write(body)
+	}) {
 		for _, size := range []int{0, 1, sendBytes, 3*sendBytes + 7} {
 			body := bytes.Repeat([]byte("1234567"), size)[:size]
 			c.expect(body, string(body), 1)
@@ -181,11 +187,10 @@ func TestOnlyAGetIsRepeatedWhenAnIdleConnectionFails(t *testing.T) {
 }
 
 func TestARefusalIsHeardThoughTheServerTakesNoBody(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusPreconditionFailed) }))
-	defer server.Close()
-	c := newClient(t, server.URL)
-	if status, _, err := c.ask(make([]byte, 64<<20)); status != http.StatusPreconditionFailed || len(c.idleConns()) > 0 {
-		t.Errorf("status %d, with %d connections kept: %v", status, len(c.idleConns()), err)
+	for _, c := range plainAndSecure(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusPreconditionFailed) }) {
+		if status, _, err := c.ask(make([]byte, 64<<20)); status != http.StatusPreconditionFailed || len(c.idleConns()) > 0 {
+			t.Errorf("status %d, with %d connections kept: %v", status, len(c.idleConns()), err)
+		}
 	}
 }
 

@@ -21,7 +21,13 @@ const bufferSize = 128 << 10
 
 type buffer [bufferSize]byte
 
-var buffers = sync.Pool{New: func() any { return new(buffer) }}
+// bulkBuffer takes over in a Gather that has filled a buffer. Each write to a socket may wake its reader.
+type bulkBuffer [4 * bufferSize]byte
+
+var (
+	buffers     = sync.Pool{New: func() any { return new(buffer) }}
+	bulkBuffers = sync.Pool{New: func() any { return new(bulkBuffer) }}
+)
 
 // Conn is a TCP connection that reads ahead, and can gather writes. One goroutine at a time may read.
 type Conn struct {
@@ -38,7 +44,7 @@ type Conn struct {
 	lowWater int
 
 	writing sync.Mutex
-	out     *buffer // nil except within Gather
+	out     []byte // nil except within Gather
 	unsent  int
 
 	neverWaits bool // see WriteBehind
@@ -112,19 +118,32 @@ func (c *Conn) fill(fd uintptr) bool {
 // is of no more use after an error.
 func (c *Conn) Gather(writes func() error) error {
 	c.writing.Lock()
-	c.out = buffers.Get().(*buffer)
+	c.out = buffers.Get().(*buffer)[:]
 	c.writing.Unlock()
-
-	err := writes()
-
+	defer func() { // an HTTP handler gives up by a panic
+		c.writing.Lock()
+		defer c.writing.Unlock()
+		c.replaceOut(nil)
+	}()
+	if err := writes(); err != nil {
+		return err
+	}
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if err == nil {
-		err = c.flush()
-	}
-	buffers.Put(c.out)
-	c.out, c.unsent = nil, 0
+	err := c.flush()
+	c.replaceOut(nil) // before another goroutine can add to it
 	return err
+}
+
+// replaceOut gives up the buffer that writes are gathered in, with anything unsent.
+func (c *Conn) replaceOut(next []byte) {
+	switch len(c.out) {
+	case len(buffer{}):
+		buffers.Put((*buffer)(c.out))
+	case len(bulkBuffer{}):
+		bulkBuffers.Put((*bulkBuffer)(c.out))
+	}
+	c.out, c.unsent = next, 0
 }
 
 func (c *Conn) Write(p []byte) (n int, err error) {
@@ -138,8 +157,11 @@ func (c *Conn) Write(p []byte) (n int, err error) {
 	}
 	for n < len(p) && err == nil {
 		copied := copy(c.out[c.unsent:], p[n:])
-		if n, c.unsent = n+copied, c.unsent+copied; c.unsent == bufferSize {
-			err = c.flush()
+		if n, c.unsent = n+copied, c.unsent+copied; c.unsent < len(c.out) {
+			break
+		}
+		if err = c.flush(); len(c.out) == bufferSize {
+			c.replaceOut(bulkBuffers.Get().(*bulkBuffer)[:])
 		}
 	}
 	return n, err

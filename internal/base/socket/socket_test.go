@@ -49,7 +49,7 @@ func TestBytesArriveWholeAndInOrder(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
 	go func() {
 		defer sender.Close()
-		for i, part := range slices.Collect(slices.Chunk(sent, 3*bufferSize+7)) {
+		for i, part := range slices.Collect(slices.Chunk(sent, 11*bufferSize+7)) {
 			write := func() (err error) {
 				for p := range slices.Chunk(part, 1+i*i*500) {
 					_, err = sender.Write(p)
@@ -88,6 +88,18 @@ func TestWritesBehindNeverWaitAndKeepTheirOrder(t *testing.T) {
 	if got, err := io.ReadAll(receiver); err != nil || !bytes.Equal(got, sent) {
 		t.Fatalf("%d of %d bytes: %v", len(got), len(sent), err)
 	}
+}
+
+func TestAGatherThatPanicsKeepsNoBuffer(t *testing.T) {
+	l := listen(t, 1)
+	dial(t, l)
+	c := accept(t, l)
+	defer func() {
+		if recover() == nil || c.out != nil {
+			t.Errorf("it has a buffer of %d bytes", len(c.out))
+		}
+	}()
+	_ = c.Gather(func() error { panic("given up") })
 }
 
 // net/http ends a pending read with a deadline, and then reads on.
