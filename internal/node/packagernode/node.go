@@ -19,6 +19,7 @@ import (
 
 	"lockstep/internal/archive"
 	"lockstep/internal/base/monitor"
+	"lockstep/internal/base/socket"
 	"lockstep/internal/control/lookup"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
@@ -100,7 +101,7 @@ func (o Options) Run(ctx context.Context, cfg *config.Live, name string, log *sl
 		return fmt.Errorf("the cluster file has no packager named %q", name)
 	}
 	// Binding comes first: it stops a second process of this name before that touches the disk.
-	private, err := net.Listen("tcp", self.Listen)
+	private, err := socket.Listen(self.Listen, privateConnections)
 	if err != nil {
 		return fmt.Errorf("listening for operators and other regions: %w", err)
 	}

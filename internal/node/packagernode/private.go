@@ -2,16 +2,14 @@ package packagernode
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"strconv"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"lockstep/internal/archive"
 	"lockstep/internal/archive/clipapi"
 	"lockstep/internal/base/monitor"
+	"lockstep/internal/base/socket"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/packager"
 	"lockstep/internal/packager/manifest"
@@ -69,9 +67,9 @@ func (n *node) status() Status {
 }
 
 // servePrivate answers operators, proxies and other regions, over mutual TLS, until ctx ends.
-func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
+func (n *node) servePrivate(ctx context.Context, listener *socket.Listener) error {
 	mux := http.NewServeMux()
-	mux.Handle("GET /archive/", n.forArchiveReaders(n.archive.Handler()))
+	mux.Handle("GET /archive/", n.forArchiveReaders(gathering(n.archive.Handler())))
 	mux.Handle("GET "+manifest.RecordingsPath, pki.Allow(n.origin.Recordings(), pki.Operator))
 	mux.Handle(clipapi.Pattern, n.newClipServer())
 	mux.Handle(link.Path, pki.Allow(n.proxies, pki.Packager))
@@ -95,7 +93,24 @@ func (n *node) servePrivate(ctx context.Context, listener net.Listener) error {
 		_, _ = w.Write(health.Body)
 	})
 	server := mtls.Server{Credentials: n.creds, Handler: mux, Log: n.log, Timeout: privateTimeout}
-	return server.Serve(ctx, netutil.LimitListener(listener, privateConnections))
+	return server.Serve(ctx, listener)
+}
+
+// gathering sends a handler's answers in few system calls. A region that finds a span freed by the stores copies all of it this way.
+func gathering(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor != 1 { // other requests share the connection
+			handler.ServeHTTP(w, r)
+			return
+		}
+		err := mtls.Accepted(r).(*socket.Conn).Gather(func() error {
+			handler.ServeHTTP(w, r)
+			return nil
+		})
+		if err != nil {
+			panic(http.ErrAbortHandler) // closes the connection
+		}
+	})
 }
 
 // forArchiveReaders admits packagers and operators. Until an upgrade's import it admits stores too, since one of them makes that.
