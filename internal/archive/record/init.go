@@ -20,12 +20,29 @@ func (w *Writer) EnsureInits(ctx context.Context, ch *config.Channel, track int,
 		if _, known := w.archivedInits().Get(object.InitKey(ch, track, digest)); known && !lookAgain {
 			continue
 		}
+		if !lookAgain && w.putNewInit(ctx, ch, track, digest) {
+			continue
+		}
 		_, err := w.CheckInit(ctx, ch, track, digest)
 		if lostEarly := !x.Names(track, digest) && errors.As(err, new(Unobtainable)) && w.Live.LowWatermark(ch) > ch.First; err != nil && !lostEarly {
 			return err
 		}
 	}
 	return nil
+}
+
+// putNewInit writes an init segment without looking for it first, and reports whether that is done. A channel whose keys
+// rotate has a new one in each span. A track's first is not named by its bytes, so CheckInit must choose those.
+func (w *Writer) putNewInit(ctx context.Context, ch *config.Channel, track int, digest outcome.Digest) bool {
+	if digest.IsZero() {
+		return false
+	}
+	key, init := object.InitKey(ch, track, digest), w.Live.Init(ch, outcome.InitName{Track: track, Digest: digest})
+	if init == nil || blob.Write(ctx, w.Store.Put, key, init) != nil {
+		return false
+	}
+	w.archivedInits().Add(key, struct{}{})
+	return true
 }
 
 // CheckInit reads an init segment, and writes it if it is missing or damaged. One that is whole is
