@@ -2,16 +2,18 @@ package storenode
 
 import (
 	"net/http"
+	"slices"
 
 	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store"
 )
 
-// serveRun answers with all the copies that the request names, verified, or with none.
+// serveRun answers with all the copies that the request names, verified, or with none; but see wire.StartOfRun.
 func (n *node) serveRun(w http.ResponseWriter, r *http.Request) { n.serveFound(w, r, n.findRun) }
 
 func (n *node) findRun(r *http.Request) ([]found, error) {
-	names, err := wire.ParseRun(r.URL.Query().Get("copies"))
+	query := r.URL.Query()
+	names, err := wire.ParseRun(query.Get("copies"))
 	if err != nil {
 		return nil, refusal{http.StatusBadRequest, err}
 	}
@@ -24,7 +26,11 @@ func (n *node) findRun(r *http.Request) ([]found, error) {
 		run[i] = found{ref: store.Ref{Channel: ch.Channel, Track: c.Track, Slot: c.Slot}, want: c.Digest}
 	}
 	if err := n.lookUp(run); err != nil {
-		return nil, err
+		held := slices.IndexFunc(run, func(f found) bool { return f.Size == 0 }) // it stops at the first that it lacks
+		if held < 1 || !query.Has(wire.StartOfRun) {
+			return nil, err
+		}
+		run = run[:held]
 	}
 	if size := sizeOf(run); size > wire.MaxRunBytes {
 		return nil, refuse(http.StatusBadRequest, "the run is %d bytes; expected %d at most", size, wire.MaxRunBytes)

@@ -11,7 +11,7 @@ import (
 	"lockstep/test/sample"
 )
 
-func TestARunIsAllItsCopiesOrNone(t *testing.T) {
+func TestARunIsAllItsCopiesOrNoneUnlessItsStartWillDo(t *testing.T) {
 	c := startCluster(t)
 	s, first, second := c.sites[0], c.publish(c.sites[:]...), c.publish(c.sites[:]...)
 	name := func(slot, bytes sample.Segment) string {
@@ -30,6 +30,11 @@ func TestARunIsAllItsCopiesOrNone(t *testing.T) {
 		t.Errorf("a store got %d, with %d bytes", got.status, len(got.body))
 	}
 	s.expect(http.StatusNotFound, "no such copy", get(name(first, first), name(second, first)))
+	held, lacked, orStart := name(first, first), name(second, first), "&"+wire.StartOfRun
+	if got := get(held, lacked, held+orStart); got != (answer{http.StatusOK, string(first.Bytes())}) {
+		t.Errorf("the start of a run got %d, with %d bytes", got.status, len(got.body))
+	}
+	s.expect(http.StatusNotFound, "no such copy", get(lacked, held+orStart))
 	s.expect(http.StatusNotFound, "no channel", get(name(first, first), "x"+name(first, first)))
 	s.expect(http.StatusNotFound, "a track 99", get(strings.Replace(name(first, first), "/0.", "/99.", 1)))
 	s.expect(http.StatusBadRequest, "bytes; expected", get(strings.Repeat(name(first, first)+",", wire.MaxRunBytes/first.Size)+name(first, first)))

@@ -35,6 +35,7 @@ var (
 // store answers every read alike.
 type store struct {
 	after      time.Duration
+	behind     time.Duration
 	status     int
 	body       []byte
 	peers      map[string]*store // those that it can relay
@@ -109,7 +110,7 @@ func (r *rig) Choice(ref segments.Ref) (outcome.Choice, bool) {
 func (r *rig) Holders(segments.Ref, outcome.Choice) (holders []segments.Holder) {
 	for i, s := range r.stores {
 		client := &http.Client{Transport: s}
-		holders = append(holders, segments.Holder{Name: strings.Repeat("s", i+1), URL: "https://store", Live: client, Low: client, Overloaded: r.storesOverloaded})
+		holders = append(holders, segments.Holder{Name: strings.Repeat("s", i+1), URL: "https://store", Live: client, Low: client, Overloaded: r.storesOverloaded, Behind: s.behind})
 	}
 	return holders
 }

@@ -34,11 +34,12 @@ var ErrNotHeld = errors.New("it does not hold the segment")
 
 // terms is how a fetch goes about it.
 type terms struct {
-	priority  wire.Priority
-	viaOwners bool
-	alone     bool     // bundles have been tried
-	doubt     func()   // if set, it is called when another source should be asked too
-	scratch   *Scratch // if set, it owns the bytes
+	priority   wire.Priority
+	viaOwners  bool
+	alone      bool     // bundles have been tried
+	takesStart bool     // the first segments of a run will do
+	doubt      func()   // if set, it is called when another source should be asked too
+	scratch    *Scratch // if set, it owns the bytes
 }
 
 // fetch gets a segment's bytes from the stores, or first from its owners. It tries until ctx ends or all
@@ -211,18 +212,14 @@ func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
 		return nil, errors.New(response.Status)
 	}
 	expectBody(conn, response)
-	bodies := make([][]byte, len(r.want))
+	var bodies [][]byte
 	err = r.scratch.fill(r.size(), func(rest []byte) error {
 		n, err := io.ReadFull(response.Body, rest)
 		if !a.via.IsOwner {
 			r.cache.Stats.Bytes.Add(int64(n)) // the losers of a race have crossed too
 		}
-		for i, d := range r.want {
-			choice := d.Choice
-			if bodies[i], rest = rest[:choice.Size], rest[choice.Size:]; err == nil && !choice.Matches(bodies[i]) {
-				r.cache.Stats.Corrupt.Add(1)
-				return errors.New("its copy does not match the decided digest")
-			}
+		if endsEarly := r.takesStart && errors.Is(err, io.ErrUnexpectedEOF); err == nil || endsEarly {
+			bodies, err = r.split(rest, n)
 		}
 		return err
 	})
@@ -234,6 +231,24 @@ func (r *race) get(ctx context.Context, a route) ([][]byte, error) {
 	} else {
 		r.cache.Stats.FromStores.Add(int64(len(bodies)))
 		r.fromStore.Store(true)
+	}
+	return bodies, nil
+}
+
+// split checks an answer that fills so much of some memory, and returns its segments. It must end with one of them.
+func (r *race) split(memory []byte, filled int) ([][]byte, error) {
+	bodies := make([][]byte, 0, len(r.want))
+	for at := 0; at < filled; {
+		choice := r.want[len(bodies)].Choice
+		body := memory[at:][:choice.Size]
+		if at += len(body); at > filled {
+			return nil, io.ErrUnexpectedEOF
+		}
+		if !choice.Matches(body) {
+			r.cache.Stats.Corrupt.Add(1)
+			return nil, errors.New("its copy does not match the decided digest")
+		}
+		bodies = append(bodies, body)
 	}
 	return bodies, nil
 }

@@ -41,16 +41,24 @@ func (m misses) note(store Holder, asked []Decided, priority wire.Priority) {
 // that are not, since it can relay their copies.
 func (s *Cache) holdersOf(d Decided, priority wire.Priority) []Holder {
 	all := s.sources.Holders(d.Ref, d.Choice)
-	likely := make([]Holder, 0, len(all))
-	var unlikely []Holder
-	for _, store := range all {
-		if store.Unheard || s.misses.expects(store, d, priority) {
-			unlikely = append(unlikely, store)
-		} else {
-			likely = append(likely, store)
-		}
+	likely, unlikely := partition(all, func(store Holder) bool { return !store.Unheard && !s.misses.expects(store, d, priority) })
+	if priority != wire.Live {
+		likely = promptFirst(likely)
 	}
 	return append(likely, unlikely...)
+}
+
+// partition keeps the order on both sides.
+func partition(all []Holder, isFirst func(Holder) bool) (first, second []Holder) {
+	first = make([]Holder, 0, len(all))
+	for _, store := range all {
+		if isFirst(store) {
+			first = append(first, store)
+		} else {
+			second = append(second, store)
+		}
+	}
+	return first, second
 }
 
 func (m misses) expects(store Holder, d Decided, priority wire.Priority) bool {

@@ -2,6 +2,7 @@ package segments
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 )
@@ -18,6 +19,20 @@ const (
 
 func areOverloaded(holders []Holder) bool {
 	return slices.ContainsFunc(holders, func(h Holder) bool { return h.Overloaded })
+}
+
+// furtherBehind is by how much a store must trail another holder for low-priority reads to go there, though that is farther away.
+// It is more than a slot's burst makes a store wait, and leaves it time to catch up before its slots are late.
+const furtherBehind = 150 * time.Millisecond
+
+// promptFirst moves to the end the stores that are furtherBehind than the best of them.
+func promptFirst(stores []Holder) []Holder {
+	least := time.Duration(math.MaxInt64)
+	for _, store := range stores {
+		least = min(least, store.Behind)
+	}
+	prompt, behind := partition(stores, func(store Holder) bool { return store.Behind-least < furtherBehind })
+	return append(prompt, behind...)
 }
 
 // outlast returns a context that ends lingerFor after ctx, or at stop.

@@ -51,11 +51,14 @@ func (s *Cache) Record(ctx context.Context, run []Decided, scratch *Scratch) (bo
 		}
 	}
 	fetched := s.fetchRun(ctx, lacking, how)
+	cameInARun := fetched != nil
 	for i, d := range run {
 		switch {
 		case bodies[i] != nil:
-		case fetched != nil:
+		case len(fetched) > 0:
 			bodies[i], fetched = fetched[0], fetched[1:]
+		case cameInARun:
+			return slices.Clip(bodies[:i]), nil // the rest make another
 		default:
 			ctx, cancel := context.WithTimeout(ctx, rewindLimits.Timeout)
 			bodies[i], _, err = s.fetch(ctx, d, how)
@@ -69,27 +72,27 @@ func (s *Cache) Record(ctx context.Context, run []Decided, scratch *Scratch) (bo
 	return bodies, nil
 }
 
-// fetchRun asks each store once for all the segments, and returns nil if none delivers them all.
+// fetchRun asks each store once, and returns as many of the first segments as one delivers, or nil. A channel's holders change
+// with its route and when it is moved, so the store that is best for the first may lack the last.
 func (s *Cache) fetchRun(ctx context.Context, run []Decided, how terms) [][]byte {
 	if len(run) < 2 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, rewindLimits.Timeout)
 	defer cancel()
-	shared := run[0].Choice
-	for _, d := range run {
-		shared.Holders &= d.Choice.Holders
-	}
-	bodies, _ := s.raceFor(run, how).run(ctx, nil, s.holdersOf(Decided{run[0].Ref, shared}, how.priority)) // the reads of single segments will tell why
+	how.takesStart = true
+	bodies, _ := s.raceFor(run, how).run(ctx, nil, s.holdersOf(run[0], how.priority)) // the reads of single segments will tell why
 	return bodies
 }
 
-// raceFor returns a race whose one answer is all the segments.
+// raceFor returns a race whose one answer is the segments.
 func (s *Cache) raceFor(run []Decided, how terms) *race {
 	r, names := &race{cache: s, want: run, terms: how}, make([]wire.RunCopy, len(run))
 	for i, d := range run {
 		names[i] = wire.RunCopy{Channel: d.Channel.Name, Track: d.Track, Slot: d.Slot, Digest: d.Choice.Digest}
 	}
-	r.path = wire.RunPath(names)
+	if r.path = wire.RunPath(names); how.takesStart {
+		r.path += "&" + wire.StartOfRun
+	}
 	return r
 }

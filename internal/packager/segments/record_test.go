@@ -3,7 +3,9 @@ package segments_test
 import (
 	"bytes"
 	"net/http"
+	"slices"
 	"testing"
+	"time"
 
 	"lockstep/internal/packager/segments"
 	"lockstep/internal/protocol/wire"
@@ -49,6 +51,44 @@ func TestARunWithOneWrongSegmentComesFromTheNextStore(t *testing.T) {
 
 func TestARunThatNoStoreServesComesSegmentBySegment(t *testing.T) {
 	simulate(t, []*store{good(ms), good(ms)}, func(r *rig) { r.records(6, 1) })
+}
+
+func TestTheStartOfARunIsTakenIfItEndsWithASegment(t *testing.T) {
+	simulate(t, []*store{withRun(good(ms), media, media), good(ms)}, func(r *rig) {
+		bodies, err := r.Record(r.Context(), r.decided(5), new(segments.Scratch))
+		reads := r.stores[0].reads.Load() + r.stores[1].reads.Load()
+		if err != nil || len(bodies) != 2 || !bytes.Equal(bodies[0], media) || !bytes.Equal(bodies[1], media) || reads != 1 {
+			t.Errorf("%d segments came of %d reads: %v", len(bodies), reads, err)
+		}
+	})
+	for _, cutOff := range [][]byte{nil, media[1:], slices.Concat(media, media[:9]), bytes.ToUpper(media)} {
+		simulate(t, []*store{withRun(good(ms), cutOff), withRun(good(ms), media, media, media, media, media)}, func(r *rig) { r.records(1, 1) })
+	}
+}
+
+func TestOnlyLiveReadsGoToAStoreThatIsFurtherBehindThanAnother(t *testing.T) {
+	for _, c := range []struct {
+		nearest, farther time.Duration
+		reads            []int64
+	}{
+		{100 * ms, 0, []int64{1, 0}},
+		{200 * ms, 0, []int64{0, 1}},
+		{time.Second, 900 * ms, []int64{1, 0}},
+		{time.Second, 500 * ms, []int64{0, 1}},
+	} {
+		stores := []*store{withRun(good(ms), slices.Repeat(media, 5)), withRun(good(9*ms), slices.Repeat(media, 5))}
+		stores[0].behind, stores[1].behind = c.nearest, c.farther
+		simulate(t, stores, func(r *rig) {
+			r.records(c.reads...)
+			r.liveTakes(7, ms)
+		})
+	}
+}
+
+func TestAStoreThatIsBehindIsAskedIfNoOtherDelivers(t *testing.T) {
+	behind := withRun(good(ms), slices.Repeat(media, 5))
+	behind.behind = time.Second
+	simulate(t, []*store{behind, good(ms)}, func(r *rig) { r.records(1, 1) })
 }
 
 func TestARunIsBoundedInBytesAndInSegments(t *testing.T) {

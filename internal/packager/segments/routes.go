@@ -3,6 +3,7 @@ package segments
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"lockstep/internal/outcome"
 )
@@ -16,6 +17,8 @@ type Holder struct {
 	IsOwner   bool
 	Site      outcome.Site // of a store
 	Unheard   bool         // it is a store that is out of reach
+
+	Behind time.Duration // how long live work has lately waited for the store
 
 	Overloaded bool // the stores that voted for the segment are all short of time; see overload.go
 }

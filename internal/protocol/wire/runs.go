@@ -15,6 +15,10 @@ import (
 // bytes, and so takes a small part of a low-priority lane.
 const MaxRun, MaxRunBytes = 64, 4 << 20
 
+// StartOfRun is a parameter of a RunPath. With it, a store that lacks a later copy answers with those before that one.
+// Earlier releases ignore it, and answer with all or none.
+const StartOfRun = "or-start"
+
 // RunCopy names one copy of a run.
 type RunCopy struct {
 	Channel string
