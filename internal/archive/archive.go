@@ -75,6 +75,8 @@ type Archive struct {
 	CatalogOf func(channel string) *catalog.State
 	// MustYield may be too. It reports whether a channel's stores need their time for live slots.
 	MustYield func(*config.Channel) bool
+	// HoldersBehind may be too. See record.Writer.
+	HoldersBehind func(*config.Channel, timeline.Slot) bool
 
 	config     *config.Live
 	control    Log // nil if the plan is fixed; there is then no catalog

@@ -61,6 +61,7 @@ type session struct {
 	progress       atomic.Pointer[catalog.Progress] // as of the last check of the ownership record
 	erased         atomic.Pointer[config.Takedowns] // those that are done; workers look for bytes that a backup brings back
 	split          atomic.Pointer[error]            // what checkNeighbours last returned
+	commonTerms    atomic.Pointer[termsIn]          // the last that were worked out for a channel with no rules of its own
 	oldRecord      atomic.Pointer[upgrade.Record]   // see readOldRecord
 
 	canaryAt time.Duration // when the canary was last renewed; it is vouch's own
@@ -74,7 +75,7 @@ type session struct {
 func (a *Archive) newWriter(store blob.Store, c ownership.Claim, live record.Live) *record.Writer {
 	return &record.Writer{
 		Store: store, Own: &reader.Reader{Reader: store, Region: thisRegion}, Claim: c, Others: a.otherRegions,
-		Span: a.span, Live: live, Pace: a.pace, Stats: &a.counts.written, Takedowns: a.config.Takedowns,
+		Span: a.span, Live: live, Pace: a.pace, Stats: &a.counts.written, Takedowns: a.config.Takedowns, HoldersBehind: a.HoldersBehind,
 	}
 }
 

@@ -39,10 +39,14 @@ func (d *channelWorker) Terms(channel string) catalog.Terms {
 	if rules == nil {
 		return catalog.Terms{}
 	}
-	last := d.terms.Load()
+	known := &d.terms
+	if _, hasOwnRules := rules.Channels[channel]; !hasOwnRules {
+		known = &d.commonTerms
+	}
+	last := known.Load()
 	if last == nil || last.rules != rules {
 		last = &termsIn{rules.Terms(channel), rules}
-		d.terms.Store(last)
+		known.Store(last)
 	}
 	return last.Terms
 }

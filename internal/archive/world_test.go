@@ -71,6 +71,7 @@ type world struct {
 	decided        config.Takedowns         // in the stores' books
 	lostStateFirst bool                     // the stores no longer know the first init segments
 	emptied        atomic.Bool              // every store says that it has no copy, whatever its low watermark
+	storesBehind   atomic.Bool              // with their live work
 	watched        []int                    // tracks that packagers have in memory, even then
 	keep           bool                     // the stores free nothing
 	ahead          map[string]timeline.Slot // low watermarks that single stores give an operator
@@ -248,6 +249,7 @@ func (w *world) start(names ...string) (last *packager) {
 			w.locked(func() { table = w.mounted })
 			return visibleMounts(table)
 		}
+		p.HoldersBehind = func(*config.Channel, timeline.Slot) bool { return w.storesBehind.Load() }
 		p.confirmed = func() bool { return !w.log.down.Load() }
 		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup

@@ -34,6 +34,7 @@ type Recorder struct {
 	current    bool          // nobody else is known to have written since head was read
 	readySince time.Duration // when the next index was first seen to be settled; 0 if it is not
 	readyTo    timeline.Slot // where that index ends
+	putOff     time.Duration // how much longer than wait it waits, for its stores' sake
 	askedAt    time.Duration // when other regions last had nothing to add
 	hurrying   bool          // it wrote head itself and has not been idle since
 	ended      bool          // the archive has the channel's end
@@ -69,7 +70,7 @@ func (r *Recorder) Due() time.Duration {
 	if r.readySince == 0 {
 		return 0
 	}
-	return r.readySince + r.wait
+	return r.readySince + r.wait + r.putOff
 }
 
 // Turn does the next piece of work, and reports whether more may be waiting.
@@ -149,16 +150,29 @@ func (r *Recorder) noteLastPeriod(ctx context.Context, ch *config.Channel) error
 }
 
 // hasWaited reports whether it is time to write the index that ends at a slot. Nobody waits with a backlog.
+//
+// One that falls due while its holders are behind is put off, once, by half a span. Waiting for them to catch up would bring
+// all their channels' spans back at one moment, and would have no bound.
 func (r *Recorder) hasWaited(ch *config.Channel, to timeline.Slot) bool {
-	now := timeline.Mono()
-	r.readyTo = to
-	if r.readySince == 0 {
-		r.readySince = now
+	w := r.writer
+	if r.readyTo = to; r.readySince == 0 {
+		r.readySince, r.putOff = timeline.Mono(), 0
 	}
-	if r.hurrying || now >= r.Due() {
+	if !r.isDue(ch) {
+		return false
+	}
+	if mayPutOff := r.putOff == 0 && w.HoldersBehind != nil; mayPutOff && w.HoldersBehind(ch, *r.end.Load()) {
+		r.putOff = ch.Segment.Times(ch.Slots(w.Span)) / 2
+		return r.isDue(ch)
+	}
+	return true
+}
+
+func (r *Recorder) isDue(ch *config.Channel) bool {
+	if r.hurrying || timeline.Mono() >= r.Due() {
 		return true
 	}
-	later := to + ch.Segment.Into(r.wait) + 1
+	later := r.readyTo + ch.Segment.Into(r.wait+r.putOff) + 1
 	_, overdue := r.writer.Live.Rows(ch, later, later+1)
 	return overdue
 }

@@ -63,6 +63,8 @@ type Writer struct {
 	Stats  *Stats
 	// Takedowns returns those that are decided. Their segments are written as fillers.
 	Takedowns func() config.Takedowns
+	// HoldersBehind, if set, reports whether every store that could give a slot is late with live work.
+	HoldersBehind func(*config.Channel, timeline.Slot) bool
 
 	// storesSilent has, by channel, the slot that was on air when the stores last failed to give what another region had.
 	// The spans before it are asked of the regions first, so that a backlog costs one wait and not one a span.
