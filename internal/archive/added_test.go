@@ -51,6 +51,7 @@ func (w *world) expectHoled(region string, holed bool) {
 }
 
 func TestAnAddedRegionStartsAfterWhatExpiredBeforeItCouldCopyIt(t *testing.T) {
+	t.Parallel()
 	for name, add := range map[string]func(*world){
 		"overtaken": (*world).addTooSlowly,
 		"overtaken and restarted": func(w *world) {
@@ -97,6 +98,7 @@ func TestAnAddedRegionStartsAfterWhatExpiredBeforeItCouldCopyIt(t *testing.T) {
 }
 
 func TestARegionMissesAFirstSpanThatItOnceHad(t *testing.T) {
+	t.Parallel()
 	for name, folders := range map[string][]string{"that span": nil, "all spans": {"index", "tracks"}} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -123,6 +125,7 @@ func TestARegionMissesAFirstSpanThatItOnceHad(t *testing.T) {
 }
 
 func TestWhatOnlyOneRegionKeptOfAnOldChannelIsMissedWhenItIsWiped(t *testing.T) {
+	t.Parallel()
 	for name, folder := range map[string]string{"the archive": "", "the channel's folder": "news"} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -140,6 +143,7 @@ func TestWhatOnlyOneRegionKeptOfAnOldChannelIsMissedWhenItIsWiped(t *testing.T) 
 }
 
 func TestWhatABackupFromBeforeAChannelsFirstSpanLacksIsMissed(t *testing.T) {
+	t.Parallel()
 	for name, retention := range map[string]time.Duration{"older than the retention": 26 * spanTime, "younger": 0} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {

@@ -14,6 +14,7 @@ import (
 )
 
 func TestALongerRetentionLeavesAnEndedChannelExpired(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.keep = true // the low watermark stays below the last windows
 		w.cluster.Regions = w.cluster.Regions[:2]
@@ -43,6 +44,7 @@ func TestALongerRetentionLeavesAnEndedChannelExpired(t *testing.T) {
 }
 
 func TestWhatOnlyALostArchiveKeptIsMissingAndNotExpired(t *testing.T) {
+	t.Parallel()
 	for retention, lost := range map[time.Duration]bool{0: true, testRetention: false} {
 		inWorld(t, func(w *world) {
 			w.cluster.Regions = w.cluster.Regions[:2]
@@ -66,6 +68,7 @@ func TestWhatOnlyALostArchiveKeptIsMissingAndNotExpired(t *testing.T) {
 }
 
 func TestUnderALongerRetentionAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.keep = true // for want of a region that is down
 		w.region("a").Archive.Retention = testRetention
@@ -83,6 +86,7 @@ func TestUnderALongerRetentionAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt
 }
 
 func TestUnderANewHoldAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt(t *testing.T) {
+	t.Parallel()
 	for _, retention := range []time.Duration{testRetention, testRetention + 2*spanTime} {
 		inWorld(t, func(w *world) {
 			w.onlyRegions(1)
@@ -107,6 +111,7 @@ func TestUnderANewHoldAnArchiveGetsBackWhatItExpiredBeforeItVouchesForIt(t *test
 }
 
 func TestWhatALostArchiveHadExpiredUnderAShorterRetentionIsNotMissing(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.keep = true // the low watermark stays below the last windows
 		w.cluster.Regions = w.cluster.Regions[:2]
@@ -132,6 +137,7 @@ func TestWhatALostArchiveHadExpiredUnderAShorterRetentionIsNotMissing(t *testing
 }
 
 func TestWhatALostArchiveHadRegainedOrKeptIsMissingAndNotExpired(t *testing.T) {
+	t.Parallel()
 	for name, keepBelowMark := range map[string]func(*world){
 		"regained": func(w *world) {
 			w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, 24*spanTime
@@ -175,6 +181,7 @@ func TestWhatALostArchiveHadRegainedOrKeptIsMissingAndNotExpired(t *testing.T) {
 
 // A playlist of gaps names the track's first init segment, though no index does.
 func TestANewArchiveCopiesTheInitSegmentsForAHoldThatIsAllGaps(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		for _, region := range []string{"a", "b", "c"} {
 			w.region(region).Archive.Retention = testRetention

@@ -28,6 +28,7 @@ func (w *world) archive(ch *config.Channel) {
 }
 
 func TestAnArchivedChannelExpiresButForItsHolds(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(2)
 		w.region("a").Archive.Retention = 20 * spanTime
@@ -58,6 +59,7 @@ func TestAnArchivedChannelExpiresButForItsHolds(t *testing.T) {
 }
 
 func TestAnArchivedChannelIsRepairedAndItsLossReported(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.recordAndArchive("a1", "b1")
@@ -76,6 +78,7 @@ func TestAnArchivedChannelIsRepairedAndItsLossReported(t *testing.T) {
 }
 
 func TestAnAddedRegionOwesAnArchivedChannelOnlyOnceItHasCopiedIt(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		addC := w.leaveOutC()
 		w.recordAndArchive("a1", "b1")
@@ -97,6 +100,7 @@ func TestAnAddedRegionOwesAnArchivedChannelOnlyOnceItHasCopiedIt(t *testing.T) {
 }
 
 func TestATakedownOfAnArchivedChannelIsErasedByWhicheverOwnerRuns(t *testing.T) {
+	t.Parallel()
 	for _, owner := range []string{"a1", "a2"} {
 		inWorld(t, func(w *world) {
 			w.recordAndArchive(owner, "b1")
@@ -109,6 +113,7 @@ func TestATakedownOfAnArchivedChannelIsErasedByWhicheverOwnerRuns(t *testing.T) 
 }
 
 func TestAChannelHasNoRecordedEndUntilAnArchiveHasNotedIt(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(2)
 		w.inject(func(_, op, key string) error {
@@ -126,6 +131,7 @@ func TestAChannelHasNoRecordedEndUntilAnArchiveHasNotedIt(t *testing.T) {
 }
 
 func TestArchivesVouchForAMatchOnlyOnceEachHasRecordedItsEnd(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.endAfter(6)

@@ -18,6 +18,7 @@ import (
 )
 
 func TestALossIsNotCalledOneWhileARegionIsSilent(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(8)
 		a := w.start("b1", "c1", "a1")
@@ -38,6 +39,7 @@ func TestALossIsNotCalledOneWhileARegionIsSilent(t *testing.T) {
 }
 
 func TestWithoutTheLogAllButExpiryGoesOnAndThenAFullArchiveDeletes(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.region("a").Archive.Retention = testRetention
 		w.ch.Holds = []config.Hold{w.holdOver(w.spanAt(1), w.spanAt(2)), w.holdOver(w.spanAt(7), w.spanAt(8))}
@@ -83,6 +85,7 @@ func TestWithoutTheLogAllButExpiryGoesOnAndThenAFullArchiveDeletes(t *testing.T)
 }
 
 func TestLongHistoriesAreListedAtAPace(t *testing.T) {
+	t.Parallel()
 	const channels = 8 * pagesPerSecond
 	inWorld(t, func(w *world) {
 		w.cluster.Regions, w.region("a").Packagers = w.cluster.Regions[:1], w.region("a").Packagers[:1]

@@ -14,6 +14,7 @@ import (
 
 // Region a records the early spans before anybody has heard of the track, and b long after.
 func TestATrackThatIsAddedInMidGapLeavesEveryRegionTheSameObjects(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.keep = true
 		w.endAfter(12)
@@ -47,6 +48,7 @@ func TestATrackThatIsAddedInMidGapLeavesEveryRegionTheSameObjects(t *testing.T) 
 }
 
 func TestTheLastSpanEndsWhereItWasDecidedToWhateverTheFileSays(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(6)
 		w.start("a1")
@@ -62,6 +64,7 @@ func TestTheLastSpanEndsWhereItWasDecidedToWhateverTheFileSays(t *testing.T) {
 }
 
 func TestARegionThatDoesNotKnowTheLastPeriodCopiesItsNote(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(2)
 		mark := outcome.Bookmark{Below: w.ch.End - 1, PeriodStart: w.ch.First, Setup: 7}

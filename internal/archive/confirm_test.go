@@ -12,6 +12,7 @@ import (
 )
 
 func TestConfirmingOneChannelsRetentionEndsNoOthersNotice(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(2)
 		confirm := func(ch *config.Channel) {
@@ -36,6 +37,7 @@ func TestConfirmingOneChannelsRetentionEndsNoOthersNotice(t *testing.T) {
 }
 
 func TestConfirmingOneChannelOfARestoredArchiveEndsThatNoticeAlone(t *testing.T) {
+	t.Parallel()
 	for safeguard := range safeguards {
 		for _, name := range []string{"news", "other"} {
 			for _, times := range []int{1, 5} {
@@ -61,6 +63,7 @@ func TestConfirmingOneChannelOfARestoredArchiveEndsThatNoticeAlone(t *testing.T)
 }
 
 func TestAChannelsConfirmationThatComesBackWithABackupEndsNoLaterNotice(t *testing.T) {
+	t.Parallel()
 	for name, between := range map[string]func(*world){
 		"in the same archive":  func(*world) {},
 		"after an empty mount": func(w *world) { w.must(os.RemoveAll(w.path("a", ""))) },
@@ -91,6 +94,7 @@ func TestAChannelsConfirmationThatComesBackWithABackupEndsNoLaterNotice(t *testi
 }
 
 func TestRemovingTheRegionThatAloneKeptThePastShowsUntilItIsConfirmed(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.withHistory()
 		w.change(func() { w.cluster.Regions = w.cluster.Regions[:2] })
@@ -108,6 +112,7 @@ func TestRemovingTheRegionThatAloneKeptThePastShowsUntilItIsConfirmed(t *testing
 }
 
 func TestVerifyAndListNameARemovedRegionThatAloneKeptThePast(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		expect := func(when string, want ...string) {
 			w.run(spanTime)

@@ -11,6 +11,7 @@ func (w *world) deleteChannel() {
 }
 
 func TestADeletedChannelsRecordingExpires(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.region("a").Archive.Retention = 20 * spanTime
 		w.recordAndArchive("a1", "b1")
@@ -24,6 +25,7 @@ func TestADeletedChannelsRecordingExpires(t *testing.T) {
 }
 
 func TestADeletedChannelsFilesMayBeRemovedByHand(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.recordAndArchive("a1", "b1")
 		w.deleteChannel()

@@ -42,6 +42,7 @@ func (w *world) salvage(region string) ([]audit.SegmentID, error) {
 }
 
 func TestSalvageGivesUpNothingThatAStoreMayHave(t *testing.T) {
+	t.Parallel()
 	for name, says := range map[string]func(node string, r *store.TrackReport){
 		"its holders have not yet heard of the decision": func(node string, r *store.TrackReport) {
 			if r.Held = false; node != "store2" {
@@ -71,6 +72,7 @@ func TestSalvageGivesUpNothingThatAStoreMayHave(t *testing.T) {
 }
 
 func TestSalvageWaitsForAnArchiveThatMayBeUnmounted(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.lose(w.span(4))
@@ -90,6 +92,7 @@ func TestSalvageWaitsForAnArchiveThatMayBeUnmounted(t *testing.T) {
 }
 
 func TestALostSegmentIsGivenUpAndRepairedIfItTurnsUp(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions, w.keep = w.cluster.Regions[:1], true
 		w.endAfter(6)
@@ -111,6 +114,7 @@ func TestALostSegmentIsGivenUpAndRepairedIfItTurnsUp(t *testing.T) {
 }
 
 func TestSalvageLooksBelowALowWatermarkThatOneSiteAloneHas(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions, w.keep = w.cluster.Regions[:1], true
 		w.endAfter(6)
@@ -127,6 +131,7 @@ func TestSalvageLooksBelowALowWatermarkThatOneSiteAloneHas(t *testing.T) {
 }
 
 func TestAbandonRefusesWhatTheStoresStillHave(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.addStores(1)
 		w.start("a1", "b1")
@@ -142,6 +147,7 @@ func TestAbandonRefusesWhatTheStoresStillHave(t *testing.T) {
 }
 
 func TestAbandonStopsAtTheStoresLowWatermark(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.addStores(1)
 		w.endAfter(12)
@@ -159,6 +165,7 @@ func TestAbandonStopsAtTheStoresLowWatermark(t *testing.T) {
 
 // On a host without the folder, everything would seem to be missing, and a later loss of any of it would be excused.
 func TestAbandonRefusesAHostThatLacksTheArchive(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.addStores(1)
 		w.run(5 * spanTime)
@@ -180,6 +187,7 @@ func TestAbandonRefusesAHostThatLacksTheArchive(t *testing.T) {
 }
 
 func TestAnObjectThatNoRegionHasCanBeAbandoned(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.addStores(1)
 		w.cluster.Regions = w.cluster.Regions[:2]
@@ -207,6 +215,7 @@ func (w *world) listedStates(region string) (states []audit.State) {
 }
 
 func TestSalvageFindsALossThatItsRegionNoLongerKeepsAndNamesOneThatDoes(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions, w.keep = w.cluster.Regions[:2], true
 		w.region("a").Archive.Retention = 3 * spanTime
@@ -220,6 +229,7 @@ func TestSalvageFindsALossThatItsRegionNoLongerKeepsAndNamesOneThatDoes(t *testi
 }
 
 func TestTheListShowsASegmentThatWasGivenUpUntilItTurnsUp(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions, w.keep = w.cluster.Regions[:2], true
 		w.endAfter(6)
@@ -244,6 +254,7 @@ func TestTheListShowsASegmentThatWasGivenUpUntilItTurnsUp(t *testing.T) {
 }
 
 func TestVerifyAndTheListMissTheLostEndOfARecording(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*world){
 		"its last span": func(w *world) { w.removeSpan("a", 4) },
 		"all of it":     func(w *world) { w.must(os.RemoveAll(w.path("a", w.ch.Name))) },
@@ -267,6 +278,7 @@ func TestVerifyAndTheListMissTheLostEndOfARecording(t *testing.T) {
 }
 
 func TestASpanThatComesBackAfterItWasGivenUpIsOwedAgain(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:1]
 		w.recordAndArchive("a1")
@@ -301,6 +313,7 @@ func (c cachingWorld) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestSalvageRecordsWhatOnlyAPackagerStillHas(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions, w.keep = w.cluster.Regions[:1], true
 		w.endAfter(6)
@@ -323,6 +336,7 @@ func TestSalvageRecordsWhatOnlyAPackagerStillHas(t *testing.T) {
 }
 
 func TestSalvageNamesThePackagersThatMayStillHaveWhatItGivesUp(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions, w.keep = w.cluster.Regions[:1], true
 		w.endAfter(6)

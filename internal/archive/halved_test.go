@@ -30,6 +30,7 @@ func (w *world) halveThenHold(stuck string, retentionOfB bool) {
 }
 
 func TestAHoldOverASpanThatWasHalfDeletedFindsNothingBroken(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.halveThenHold(object.TrackKey(w.ch, 1, w.spanAt(2), w.spanAt(3)), true)
 		for _, region := range []string{"a", "b"} {
@@ -51,6 +52,7 @@ func TestAHoldOverASpanThatWasHalfDeletedFindsNothingBroken(t *testing.T) {
 }
 
 func TestAHoldRegainsAHalfDeletedSpanThatCanBeMadeWholeAndMissesItIfItIsLost(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		stuck        func(*world) string
 		retentionOfB bool

@@ -18,6 +18,7 @@ func (w *world) expectOneKeeper(copies *atomic.Int64) {
 }
 
 func TestThePlanIsCopiedWhicheverPackagerIsDown(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		var copies atomic.Int64
 		w.log.copyImage = func() { copies.Add(1) }
@@ -32,6 +33,7 @@ func TestThePlanIsCopiedWhicheverPackagerIsDown(t *testing.T) {
 }
 
 func TestOneSlowCopyOfThePlanDoesNotPutOffTheNext(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		var copies atomic.Int64
 		w.log.copyImage = func() {

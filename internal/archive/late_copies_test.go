@@ -129,6 +129,7 @@ func (w *world) expectLate(region string, want ...timeline.Slot) {
 }
 
 func TestLateCopiesReachEveryRegionAndAreReportedOnlyOnceWhole(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		slots := w.withLateCopies("a1", "b1")
 		w.locked(func() { w.late.garbled = true })
@@ -162,6 +163,7 @@ func TestLateCopiesReachEveryRegionAndAreReportedOnlyOnceWhole(t *testing.T) {
 }
 
 func TestVerifyAndRepairKnowLateCopies(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		slots := w.withLateCopies("a1", "b1")
 		w.offerLate(slots...)
@@ -188,6 +190,7 @@ func TestVerifyAndRepairKnowLateCopies(t *testing.T) {
 }
 
 func TestRetentionDeletesTheLateCopiesThatAreNotHeld(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(2)
 		w.region("a").Archive.Retention = 20 * spanTime
@@ -212,6 +215,7 @@ func TestRetentionDeletesTheLateCopiesThatAreNotHeld(t *testing.T) {
 }
 
 func TestATakedownErasesLateCopiesAndNothingBringsThemBack(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		slots := w.withLateCopies("a1", "b1")
 		w.offerLate(slots[0], slots[1], slots[3])
@@ -234,6 +238,7 @@ func TestATakedownErasesLateCopiesAndNothingBringsThemBack(t *testing.T) {
 }
 
 func TestALateCopyThatEveryRegionHasLostIsReportedUntilItIsGivenUp(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		slots := w.withLateCopies("a1", "b1")
@@ -253,6 +258,7 @@ func TestALateCopyThatEveryRegionHasLostIsReportedUntilItIsGivenUp(t *testing.T)
 }
 
 func TestALateCopyThatAnEarlierReleaseArchivedIsKeptAndCopiedBesideANewOne(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		n := w.withLateCopies("a1", "b1")[0]
 		voted := late.Copy{Name: late.Name{Slot: n}, Value: w.value(0, n), Init: w.initBytes(0, n), Segment: segmentBytes(0, n)}
@@ -265,6 +271,7 @@ func TestALateCopyThatAnEarlierReleaseArchivedIsKeptAndCopiedBesideANewOne(t *te
 }
 
 func TestLateCopiesThatComeADayAfterArchivingReachEveryRegionUnlessNeedless(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		slots := w.withLateCopies("a1", "a2", "b1", "b2", "c1", "c2")
 		w.archive(w.ch)
@@ -291,6 +298,7 @@ func TestLateCopiesThatComeADayAfterArchivingReachEveryRegionUnlessNeedless(t *t
 }
 
 func TestALateCopyStaysUntilTheRegionThatKeepsItLongerHasIt(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.region("b").Archive.Retention, w.region("c").Archive.Retention = 20*spanTime, 20*spanTime
 		n := w.withLateCopies("a1", "b1", "c1")[0]
@@ -307,6 +315,7 @@ func TestALateCopyStaysUntilTheRegionThatKeepsItLongerHasIt(t *testing.T) {
 }
 
 func TestALateCopyThatCannotBeWrittenShowsInStatus(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.inject(func(_, op, key string) error {
 			if op == "put" && strings.Contains(key, "/late/") {
@@ -330,6 +339,7 @@ func TestALateCopyThatCannotBeWrittenShowsInStatus(t *testing.T) {
 }
 
 func TestALongerRetentionCopiesLateCopiesBeforeTheRegionHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.region("a").Archive.Retention = 3 * spanTime

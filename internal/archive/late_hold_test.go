@@ -42,6 +42,7 @@ func (w *world) expectGoneWithNoAlarm() {
 }
 
 func TestALateHoldListsNoSpanOfWhichOnlySomeTracksComeBack(t *testing.T) {
+	t.Parallel()
 	for _, watched := range [][]int{nil, {0}, {1}} {
 		t.Run(fmt.Sprint("watched ", watched), func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -60,6 +61,7 @@ func TestALateHoldListsNoSpanOfWhichOnlySomeTracksComeBack(t *testing.T) {
 }
 
 func TestALateHoldListsNothingWhileTheStoresAreSilent(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.inject(func(_, op, _ string) error {
 			if op == "find" && w.emptied.Load() {
@@ -75,6 +77,7 @@ func TestALateHoldListsNothingWhileTheStoresAreSilent(t *testing.T) {
 }
 
 func TestALateHoldListsNothingWhileAnotherRegionIsSilent(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.inject(func(region, _, _ string) error {
 			if region == "b" && w.emptied.Load() {
@@ -90,6 +93,7 @@ func TestALateHoldListsNothingWhileAnotherRegionIsSilent(t *testing.T) {
 }
 
 func TestALateHoldKeepsASpanThatComesBackWholeAndReportsItsSecondLoss(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.holdTooLate(0, 1)
 		for _, region := range []string{"a", "b"} {
@@ -117,6 +121,7 @@ func TestALateHoldKeepsASpanThatComesBackWholeAndReportsItsSecondLoss(t *testing
 }
 
 func TestViewersAreNotToldThatAnExpiredSpanIsKeptWhileArchivesAreSlowOrSilent(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		fault func(region string) error
 		known bool
@@ -141,6 +146,7 @@ func TestViewersAreNotToldThatAnExpiredSpanIsKeptWhileArchivesAreSlowOrSilent(t 
 }
 
 func TestAHeldSpanIsNotDoubtedInSlowArchives(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.expireThenHold(0)
 		w.run(2 * spanTime)
@@ -154,6 +160,7 @@ func TestAHeldSpanIsNotDoubtedInSlowArchives(t *testing.T) {
 }
 
 func TestAnEmptiedArchiveDoesNotTakeDeletedSpansForKeptWhileARegionIsDown(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		for _, name := range []string{"a", "b", "c"} {
 			w.region(name).Archive.Retention = testRetention
@@ -174,6 +181,7 @@ func TestAnEmptiedArchiveDoesNotTakeDeletedSpansForKeptWhileARegionIsDown(t *tes
 }
 
 func TestANewArchiveTakesNoSpanForKeptThatTheOtherRegionHasDeleted(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.holdTooLate()
 		w.stop("a1")
@@ -192,6 +200,7 @@ func TestANewArchiveTakesNoSpanForKeptThatTheOtherRegionHasDeleted(t *testing.T)
 }
 
 func TestAnotherRegionsExpiryHidesNothingThatThisOneKeeps(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.region("b").Archive.Retention = testRetention
 		w.endAfter(3)
@@ -211,6 +220,7 @@ func TestAnotherRegionsExpiryHidesNothingThatThisOneKeeps(t *testing.T) {
 }
 
 func TestAnEndedChannelThatThisRegionHasDoesNotWaitForOneThatHangs(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(3)
 		p := w.start("b1", "a1")
@@ -225,6 +235,7 @@ func TestAnEndedChannelThatThisRegionHasDoesNotWaitForOneThatHangs(t *testing.T)
 }
 
 func TestOnlyAnExpiredSpanIsDoubtedWhileNoArchiveAnswers(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func() error{
 		"down": func() error { return errInjected },
 		"hung": func() error { time.Sleep(time.Minute); return nil },
@@ -248,6 +259,7 @@ func TestOnlyAnExpiredSpanIsDoubtedWhileNoArchiveAnswers(t *testing.T) {
 }
 
 func TestASlowArchiveThatHasDeletedNothingIsNotDoubtedForAnothersExpiry(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.region("b").Archive.Retention = testRetention
 		w.endAfter(20)

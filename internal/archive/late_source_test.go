@@ -9,6 +9,7 @@ import (
 
 // Region a is two spans behind b. The hosts' clocks are well past both, and a late source is not.
 func TestVerifyJudgesARegionsLagByTheChannelsOwnTime(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.gap = func(int, timeline.Slot) bool { return false }
 		w.start(w.owner("a"), w.owner("b"))

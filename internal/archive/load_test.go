@@ -180,6 +180,7 @@ func BenchmarkRecorder(b *testing.B) {
 
 // One packager records the reference load's 1,200 segments a second, on a fake clock.
 func TestTheReferenceLoadIsRecordedEvenlyWithinBounds(t *testing.T) {
+	t.Parallel()
 	for _, load := range []struct {
 		trip, outage time.Duration
 		peak         int // segments in one second

@@ -23,6 +23,7 @@ func (w *world) startOn(name, dir string) *packager {
 }
 
 func TestAPackagerDoesNotRecordInABareFolderWhileAnotherFindsTheArchive(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.start("a1")
 		w.run(spanTime)
@@ -36,6 +37,7 @@ func TestAPackagerDoesNotRecordInABareFolderWhileAnotherFindsTheArchive(t *testi
 }
 
 func TestNeitherOfARegionsTwoArchivesCountsUntilItsPackagersAgree(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.ch.First += 100 * testSpan // the world would look for its recordings in the wrong folder
 		w.start("a1")
@@ -58,6 +60,7 @@ func TestNeitherOfARegionsTwoArchivesCountsUntilItsPackagersAgree(t *testing.T) 
 }
 
 func TestAFolderThatHasLostItsMountIsNotRefilled(t *testing.T) {
+	t.Parallel()
 	type table = []*procfs.MountInfo
 	for name, isBound := range map[string]bool{"plainly": false, "bound onto itself": true} {
 		t.Run(name, func(t *testing.T) {
@@ -94,6 +97,7 @@ func TestAFolderThatHasLostItsMountIsNotRefilled(t *testing.T) {
 }
 
 func TestAMovedArchiveGetsWhatOnlyItsOldPlaceHas(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		inWorld(t, func(w *world) {
 			w.cluster.Regions = w.cluster.Regions[:1]
@@ -120,6 +124,7 @@ func TestAMovedArchiveGetsWhatOnlyItsOldPlaceHas(t *testing.T) {
 }
 
 func TestVerifyFailsWhileALateCopyIsOnlyInTheOldPlace(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(1)
 		w.region("a").Packagers[0].Data = w.t.TempDir()

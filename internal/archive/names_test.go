@@ -14,6 +14,7 @@ import (
 
 // Only spans with no media name them, and such a span has no track objects.
 func TestWhatGapsNameIsRecordedCopiedAndRepaired(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.named = [2][]byte{[]byte("a format"), []byte("a record")}
 		w.gap = func(_ int, n timeline.Slot) bool { return w.spanAt(2) <= n && n < w.spanAt(4) }
@@ -45,6 +46,7 @@ func TestWhatGapsNameIsRecordedCopiedAndRepaired(t *testing.T) {
 }
 
 func TestARecoveryFindsTheLastRecordInAnyRegionThatHasIt(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.named = [2][]byte{[]byte("a format"), []byte("a record")}
 		w.gap = func(_ int, n timeline.Slot) bool { return n >= w.spanAt(2) }

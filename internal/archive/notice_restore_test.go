@@ -52,6 +52,7 @@ func (w *world) recordUnder(safeguard string, beside ...string) (backup string) 
 }
 
 func TestARestoreDoesNotTakeAwayANotice(t *testing.T) {
+	t.Parallel()
 	for safeguard := range safeguards {
 		for name, steps := range map[string]func(w *world, restore, drop func()){
 			"before the file drops it": func(w *world, restore, drop func()) { restore(); drop() },
@@ -89,6 +90,7 @@ func TestARestoreDoesNotTakeAwayANotice(t *testing.T) {
 }
 
 func TestAConfirmationCountsThoughThePackagerWasDown(t *testing.T) {
+	t.Parallel()
 	for safeguard := range safeguards {
 		for name, confirm := range map[string]func(w *world, backup string){
 			"of one channel": func(w *world, _ string) {
@@ -117,6 +119,7 @@ func TestAConfirmationCountsThoughThePackagerWasDown(t *testing.T) {
 }
 
 func TestARestoreIntoAPlaceClaimedAnewDoesNotTakeAwayANotice(t *testing.T) {
+	t.Parallel()
 	for safeguard := range safeguards {
 		t.Run(safeguard, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -143,6 +146,7 @@ func TestARestoreIntoAPlaceClaimedAnewDoesNotTakeAwayANotice(t *testing.T) {
 
 // Each mishap comes during a notice, after the archive was lost and before a backup with no notes is copied in.
 func TestANoticeOutlastsItsArchive(t *testing.T) {
+	t.Parallel()
 	forget := func(w *world) { w.region("a").Packagers[0].Data = w.t.TempDir() }
 	for safeguard := range safeguards {
 		for name, c := range map[string]struct {
@@ -191,6 +195,7 @@ func TestANoticeOutlastsItsArchive(t *testing.T) {
 
 // The snapshot has an operator's confirmation, from before the safeguard.
 func TestASnapshotThatFollowsAnEmptyMountDoesNotTakeAwayANotice(t *testing.T) {
+	t.Parallel()
 	for safeguard := range safeguards {
 		for _, next := range []string{"a1", "a2"} { // a2 knows only the empty place's claim
 			t.Run(safeguard+", "+next, func(t *testing.T) {
@@ -222,6 +227,7 @@ func TestASnapshotThatFollowsAnEmptyMountDoesNotTakeAwayANotice(t *testing.T) {
 }
 
 func TestAPackagerThatComesBackWithAnOldDataFolderAndArchiveGoesByTheCatalog(t *testing.T) {
+	t.Parallel()
 	for safeguard := range safeguards {
 		for name, c := range map[string]struct {
 			before func(*world)
@@ -258,6 +264,7 @@ func TestAPackagerThatComesBackWithAnOldDataFolderAndArchiveGoesByTheCatalog(t *
 }
 
 func TestARegionThatHasMissedAConfirmationDoesNotUndoIt(t *testing.T) {
+	t.Parallel()
 	for safeguard := range safeguards {
 		t.Run(safeguard, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -279,6 +286,7 @@ func TestARegionThatHasMissedAConfirmationDoesNotUndoIt(t *testing.T) {
 }
 
 func TestANoticeThatRanOutBeforeASnapshotEndsNoLaterOne(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.recordUnder("a hold")
 		whole := w.backUp("a")

@@ -19,6 +19,7 @@ func (w *world) shortenB() {
 }
 
 func TestARegionVouchesForItsOldRetentionWhileAShorterOneWaits(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		expect := func(keeps time.Duration) {
 			w.t.Helper()
@@ -43,6 +44,7 @@ func TestARegionVouchesForItsOldRetentionWhileAShorterOneWaits(t *testing.T) {
 }
 
 func TestNoRegionCallsGoneWhatAnotherKeepsUnderNotice(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		expectServed := func() {
 			w.t.Helper()
@@ -71,6 +73,7 @@ func TestNoRegionCallsGoneWhatAnotherKeepsUnderNotice(t *testing.T) {
 }
 
 func TestALongerRetentionBringsBackNoIndexFromMemory(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:1]
 		w.region("a").Archive.Retention = testRetention
@@ -88,6 +91,7 @@ func TestALongerRetentionBringsBackNoIndexFromMemory(t *testing.T) {
 }
 
 func TestAPackagerThatStartsWhileARegionIsAwayCallsNothingGoneThatItMayKeep(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		before func(*world)
 		gone   bool
@@ -113,6 +117,7 @@ func TestAPackagerThatStartsWhileARegionIsAwayCallsNothingGoneThatItMayKeep(t *t
 }
 
 func TestARegionThatHasNeverAnsweredKeepsItsNotice(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, 2*testRetention
@@ -128,6 +133,7 @@ func TestARegionThatHasNeverAnsweredKeepsItsNotice(t *testing.T) {
 }
 
 func TestALongerRetentionOrAHoldElsewhereListsNothingFromMemory(t *testing.T) {
+	t.Parallel()
 	for name, widen := range map[string]func(*world){
 		"a region's retention":  func(w *world) { w.change(func() { w.region("b").Archive.Retention = 0 }) },
 		"a channel's retention": func(w *world) { w.safeguard("the channel's retention", true) },
@@ -156,6 +162,7 @@ func TestALongerRetentionOrAHoldElsewhereListsNothingFromMemory(t *testing.T) {
 }
 
 func TestNoRegionCallsGoneWhatAnotherHoldsUnderNotice(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions, w.ch.Holds = w.cluster.Regions[:2], []config.Hold{w.holdOver(w.ch.First, w.spanAt(2))}
 		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention

@@ -37,6 +37,7 @@ func (w *world) expectRefused(p *packager, cause string) {
 }
 
 func TestOnePlaceUnderTwoNamesCountsOnce(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.start("a1")
 		w.run(spanTime)
@@ -51,6 +52,7 @@ func TestOnePlaceUnderTwoNamesCountsOnce(t *testing.T) {
 }
 
 func TestAnotherClustersArchiveIsNeitherWrittenNorServed(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(8)
 		w.start("a1")
@@ -75,6 +77,7 @@ func TestAnotherClustersArchiveIsNeitherWrittenNorServed(t *testing.T) {
 
 // Region a was behind, and b's packager starts on an empty mount point.
 func TestARecoveryDoubtsANewArchiveUntilTheRecordingHasPassedItsStart(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		doubted := func() []string {
@@ -105,6 +108,7 @@ func TestARecoveryDoubtsANewArchiveUntilTheRecordingHasPassedItsStart(t *testing
 
 // Region b records on its bare mount point for a while, at the end alone, and comes back with its first archive mounted.
 func TestARecoveryDoubtsARegionThatIsBackOnItsOlderArchive(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		dir := w.path("b", "")
@@ -160,6 +164,7 @@ func (w *world) startWithNoStores(names ...string) {
 
 // Region b records alone, and then has a backup of the same archive in its place.
 func TestARecoveryDoubtsAnArchiveThatHasLessThanItsPackagerSaw(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.region("b").Packagers[0].Data = w.t.TempDir()
@@ -187,6 +192,7 @@ func TestARecoveryDoubtsAnArchiveThatHasLessThanItsPackagerSaw(t *testing.T) {
 
 // After the loss region b starts on its bare mount point, which a notes, and then has its archive mounted.
 func TestARecoveryTrustsARemountedArchiveThatHasAllThatItsPackagersSaw(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		for i := range 2 {
@@ -218,6 +224,7 @@ func TestARecoveryTrustsARemountedArchiveThatHasAllThatItsPackagersSaw(t *testin
 
 // Its packager's note is behind, as after a crash just after a span, or when its folder is put back from a backup.
 func TestARecoveryDoubtsANewArchiveWhateverItsPackagerRemembers(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		b := w.region("b")
@@ -242,6 +249,7 @@ func TestARecoveryDoubtsANewArchiveWhateverItsPackagerRemembers(t *testing.T) {
 
 // No packager has kept its folder either, so nothing remembers the archives.
 func TestARecoveryDoubtsArchivesThatAreAllEmptyAndYoungerThanTheChannel(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.startWithNoStores("a1", "b1")
@@ -259,6 +267,7 @@ func TestARecoveryDoubtsArchivesThatAreAllEmptyAndYoungerThanTheChannel(t *testi
 }
 
 func TestAnArchiveFromBeforeClaimsIsAdoptedOnlyIfItsIndexesMatch(t *testing.T) {
+	t.Parallel()
 	for _, matches := range []bool{true, false} {
 		inWorld(t, func(w *world) {
 			w.endAfter(8)
@@ -280,6 +289,7 @@ func TestAnArchiveFromBeforeClaimsIsAdoptedOnlyIfItsIndexesMatch(t *testing.T) {
 }
 
 func TestAnArchiveThatIsWipedAtAnyMomentFillsAgainUnderANewID(t *testing.T) {
+	t.Parallel()
 	for puts := range 8 {
 		inWorld(t, func(w *world) {
 			w.endAfter(8)
@@ -303,6 +313,7 @@ func TestAnArchiveThatIsWipedAtAnyMomentFillsAgainUnderANewID(t *testing.T) {
 }
 
 func TestAnEndedChannelIsCopiedIntoAWipedArchive(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(4)
 		w.start("a1", "b1")
@@ -318,6 +329,7 @@ func TestAnEndedChannelIsCopiedIntoAWipedArchive(t *testing.T) {
 }
 
 func TestEmptyArchivesRecordOnAndReportTheirLossUntilItIsGivenUp(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.addStores(1)
 		w.cluster.Regions = w.cluster.Regions[:2]
@@ -351,6 +363,7 @@ func (p *packager) worker() *channelWorker {
 }
 
 func TestMovingAnArchiveWhileRunningLeavesTheOldOneAlone(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.start("a1", "b1", "c1")
 		w.run(12 * spanTime)
@@ -368,6 +381,7 @@ func TestMovingAnArchiveWhileRunningLeavesTheOldOneAlone(t *testing.T) {
 }
 
 func TestARenamedRegionKeepsItsArchiveAndItsID(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		p := w.start("a1")
 		w.run(4 * spanTime)
@@ -388,6 +402,7 @@ func TestARenamedRegionKeepsItsArchiveAndItsID(t *testing.T) {
 }
 
 func TestAnArchiveTellsARecoveryHowFarItCameAndKeepsItsFirstInit(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(6)
 		p := w.start("a1", "a2", "b1", "c1")

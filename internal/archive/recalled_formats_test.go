@@ -11,6 +11,7 @@ import (
 )
 
 func TestARecoveryFindsAFormatThatBeganInTheLastArchivedSlots(t *testing.T) {
+	t.Parallel()
 	for _, gapsAfter := range []timeline.Slot{0, 1} {
 		inWorld(t, func(w *world) {
 			w.endAfter(2)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestARecoveryConfirmsTheFormatOfANeverFedTrack(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(2)
 		w.gap = func(int, timeline.Slot) bool { return true }

@@ -24,6 +24,7 @@ import (
 var seeds = flag.Uint64("seeds", 6, "how many seeds of random faults to run")
 
 func TestARegionsPackagersShareTheWorkAndTakeOver(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(12)
 		owner := w.start(config.Rendezvous(w.ch.Name, []string{"a1", "a2"}))
@@ -44,6 +45,7 @@ func TestARegionsPackagersShareTheWorkAndTakeOver(t *testing.T) {
 
 // The world checks every claim to the stores as it is made, and frees slots as early as it may.
 func TestArchivesEndWholeAndEqualAfterRandomFaults(t *testing.T) {
+	t.Parallel()
 	names := []string{"a1", "a2", "b1", "b2", "c1", "c2"}
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -81,6 +83,7 @@ func TestArchivesEndWholeAndEqualAfterRandomFaults(t *testing.T) {
 }
 
 func TestARegionThatWasAwayCopiesWhatTheStoresHaveFreed(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(10)
 		w.start("a1", "b1", "c1")
@@ -100,6 +103,7 @@ func TestARegionThatWasAwayCopiesWhatTheStoresHaveFreed(t *testing.T) {
 }
 
 func TestARegionCutOffFromTheStoresRecordsFromAnother(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(6)
 		w.start("a1", "b1").cutOff.Store(true)
@@ -109,6 +113,7 @@ func TestARegionCutOffFromTheStoresRecordsFromAnother(t *testing.T) {
 }
 
 func TestAnArchiveThatIsWipedFillsAgainWithoutARestart(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(8)
 		w.start("a1", "b1", "c1")
@@ -120,6 +125,7 @@ func TestAnArchiveThatIsWipedFillsAgainWithoutARestart(t *testing.T) {
 }
 
 func TestALongSilenceTakesFewObjectsAndTheSameInEveryRegion(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.keep = true
 		w.endAfter(302)
@@ -135,6 +141,7 @@ func TestALongSilenceTakesFewObjectsAndTheSameInEveryRegion(t *testing.T) {
 }
 
 func TestARegionThatHasLostARunOfGapsCutsItAsTheOthersDid(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.keep = true
 		w.endAfter(12)
@@ -162,6 +169,7 @@ func TestARegionThatHasLostARunOfGapsCutsItAsTheOthersDid(t *testing.T) {
 }
 
 func TestStartingCostsTheSameHoweverOldTheChannelIs(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		var calls []int64
 		for _, spans := range []time.Duration{3, 60} {
@@ -183,6 +191,7 @@ func TestStartingCostsTheSameHoweverOldTheChannelIs(t *testing.T) {
 }
 
 func TestAnObjectThatDiffersIsNeverReplacedOrClaimed(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(3)
 		key := object.TrackKey(w.ch, 0, w.ch.First, object.SpanEnd(w.ch, testSpan, w.ch.First, 1))
@@ -203,6 +212,7 @@ func TestAnObjectThatDiffersIsNeverReplacedOrClaimed(t *testing.T) {
 }
 
 func TestAnArchiveOfAnotherConfigurationIsLeftAlone(t *testing.T) {
+	t.Parallel()
 	for cause, change := range map[string]func(*world){
 		"another timeline or ladder": func(w *world) { w.ch.Tracks[0].Width++ },
 		"spans of 5 slots":           func(w *world) { w.cluster.ArchiveSpan++ },
@@ -223,6 +233,7 @@ func TestAnArchiveOfAnotherConfigurationIsLeftAlone(t *testing.T) {
 }
 
 func TestSlotsThatNobodyHasAreMissedUntilAbandoned(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.addStores(1)
 		w.endAfter(12)
@@ -243,6 +254,7 @@ func TestSlotsThatNobodyHasAreMissedUntilAbandoned(t *testing.T) {
 }
 
 func TestChannelsAreAddedAndRemovedWithoutARestart(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(3)
 		empty := *w.cluster
@@ -260,6 +272,7 @@ func TestChannelsAreAddedAndRemovedWithoutARestart(t *testing.T) {
 }
 
 func TestReadsGiveTheTruthOrNoVerdict(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		ctx := w.t.Context()
 		w.endAfter(6)

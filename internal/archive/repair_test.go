@@ -23,6 +23,7 @@ func (w *world) trackKey(track int, n int64) string {
 }
 
 func TestAnythingMissingAndAnyDamagedIndexIsRepairedUnasked(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(4)
 		p := w.start("b1", "a1")
@@ -43,6 +44,7 @@ func TestAnythingMissingAndAnyDamagedIndexIsRepairedUnasked(t *testing.T) {
 }
 
 func TestAChannelThatIsOnAirIsCheckedFromItsStartAgainAndAgain(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.start("a1", "b1")
 		w.run(12 * spanTime)
@@ -56,6 +58,7 @@ func TestAChannelThatIsOnAirIsCheckedFromItsStartAgainAndAgain(t *testing.T) {
 }
 
 func TestADamagedNewestIndexDoesNotStopARestart(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(8)
 		p := w.start("b1", "a1")
@@ -70,6 +73,7 @@ func TestADamagedNewestIndexDoesNotStopARestart(t *testing.T) {
 }
 
 func TestAViewersReadRepairsADamagedSegment(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(4)
 		p := w.start("b1", "a1")
@@ -86,6 +90,7 @@ func TestAViewersReadRepairsADamagedSegment(t *testing.T) {
 }
 
 func TestAHoleInEveryRegionIsReportedAndStopsNothing(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.start("a1", "b1")
@@ -107,6 +112,7 @@ func TestAHoleInEveryRegionIsReportedAndStopsNothing(t *testing.T) {
 }
 
 func TestASegmentThatNoStoreDeliversHoldsBackFreeingButNotRecording(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(12)
 		lost := fmt.Sprint(w.span(2) + 1)
@@ -126,6 +132,7 @@ func TestASegmentThatNoStoreDeliversHoldsBackFreeingButNotRecording(t *testing.T
 }
 
 func TestArchivesThatDisagreeAreAnAlarmUntilOneIsPutRight(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.endAfter(3)
@@ -155,6 +162,7 @@ func TestArchivesThatDisagreeAreAnAlarmUntilOneIsPutRight(t *testing.T) {
 
 // A span is a minute with the default settings.
 func TestAnIdleArchiveGetsOneListingAndUnderOneGetForAChannelAndSpan(t *testing.T) {
+	t.Parallel()
 	const channels, spans = 24, 24
 	for _, packagers := range []int{1, 2, 5} {
 		t.Run(fmt.Sprint(packagers), func(t *testing.T) {
@@ -195,6 +203,7 @@ func TestAnIdleArchiveGetsOneListingAndUnderOneGetForAChannelAndSpan(t *testing.
 }
 
 func TestARefillingArchiveReportsWhatItHasRecordedMeanwhile(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.gap = func(int, timeline.Slot) bool { return false }
@@ -218,6 +227,7 @@ func TestARefillingArchiveReportsWhatItHasRecordedMeanwhile(t *testing.T) {
 }
 
 func TestWhatOneStoreKeepsBelowTheLowWatermarkIsRecordedAgain(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.gap = func(int, timeline.Slot) bool { return false }

@@ -43,6 +43,7 @@ func (w *world) forgetReports() { w.locked(func() { clear(w.archived) }) }
 
 // The world checks each report to the stores against the files, so none of these may count for a moment.
 func TestWhatABrokenRestoreLeavesIsRewrittenBeforeItCounts(t *testing.T) {
+	t.Parallel()
 	cutTo := func(keep func(size int) int) func(*world, string) {
 		return func(w *world, key string) { rewrite(w, "a", key, func(b []byte) []byte { return b[:keep(len(b))] }) }
 	}
@@ -81,6 +82,7 @@ func TestWhatABrokenRestoreLeavesIsRewrittenBeforeItCounts(t *testing.T) {
 }
 
 func TestGivingUpALostHistoryDoesNotCoverWhatTheStoresStillHave(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(6)
 		w.gap = func(int, timeline.Slot) bool { return false }
@@ -136,6 +138,7 @@ func restoreLate(t *testing.T, missed bool) {
 
 // Each region lacks the run's first span, and b's retention explains that.
 func TestOneLostSpanDoesNotCostTheRunBehindIt(t *testing.T) {
+	t.Parallel()
 	for _, by := range []string{"repair", "the patrol"} {
 		for _, source := range []string{"another region", "its own objects"} {
 			t.Run(by+" from "+source, func(t *testing.T) {
@@ -170,6 +173,7 @@ func TestOneLostSpanDoesNotCostTheRunBehindIt(t *testing.T) {
 }
 
 func TestAHoleThatCannotBeFilledDoesNotEndTheScrubOfWhatLiesBefore(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(8)
 		w.gap = func(int, timeline.Slot) bool { return false }
@@ -183,6 +187,7 @@ func TestAHoleThatCannotBeFilledDoesNotEndTheScrubOfWhatLiesBefore(t *testing.T)
 }
 
 func TestAnUnreadableIndexOrObjectIsWrittenAgain(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(8)
 		p := w.start("b1", "a1")
@@ -218,6 +223,7 @@ func (w *world) firstMedia(track int, from timeline.Slot) timeline.Slot {
 }
 
 func TestAFirstInitIsNotReplacedByAnotherRegionsOtherOne(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.endAfter(2)
@@ -236,6 +242,7 @@ func TestAFirstInitIsNotReplacedByAnotherRegionsOtherOne(t *testing.T) {
 }
 
 func TestRepairDoesNotOverwriteObjectsThatDisagreeWithAnotherRegionsIndex(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(3)
 		w.start("a1")
@@ -257,6 +264,7 @@ func TestRepairDoesNotOverwriteObjectsThatDisagreeWithAnotherRegionsIndex(t *tes
 }
 
 func TestWhatOneRegionHasDeletedAndAnotherOnlyLacksHasNotExpired(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.region("b").Archive.Retention = testRetention
@@ -270,6 +278,7 @@ func TestWhatOneRegionHasDeletedAndAnotherOnlyLacksHasNotExpired(t *testing.T) {
 }
 
 func TestARegionThatTheStoresLeaveWaitingKeepsUpFromAnother(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.keep = true
 		w.inject(func(region, op, _ string) error {
@@ -286,6 +295,7 @@ func TestARegionThatTheStoresLeaveWaitingKeepsUpFromAnother(t *testing.T) {
 }
 
 func TestVerifyDoesNotPassAnEmptyPlaceOrALostEnd(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.addStores(1)
 		w.start("a1", "b1")
@@ -303,6 +313,7 @@ func TestVerifyDoesNotPassAnEmptyPlaceOrALostEnd(t *testing.T) {
 }
 
 func TestRepairGoesOnPastAFileThatTheDiskCannotRead(t *testing.T) {
+	t.Parallel()
 	_, err := os.Stat("/proc/self/mem")
 	needs.Require(t, "a file whose first byte gives EIO", err)
 	inWorld(t, func(w *world) {
@@ -321,6 +332,7 @@ func TestRepairGoesOnPastAFileThatTheDiskCannotRead(t *testing.T) {
 }
 
 func TestTheListGoesByTheObjectsThatAreThere(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.gap = func(int, timeline.Slot) bool { return false }
 		w.endAfter(5)
@@ -343,6 +355,7 @@ func TestTheListGoesByTheObjectsThatAreThere(t *testing.T) {
 }
 
 func TestAnArchiveSeededFromOneThatKeepsLessRecordsWhatTheStoresStillHave(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		inWorld(t, func(w *world) {
 			w.region("b").Archive.Retention = testRetention
@@ -365,6 +378,7 @@ func TestAnArchiveSeededFromOneThatKeepsLessRecordsWhatTheStoresStillHave(t *tes
 }
 
 func TestAnIndexThatDiffersFromTheStoresDoesNotCount(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(4)
 		w.gap = func(track int, n timeline.Slot) bool { return track == 0 && n == w.span(2) }
@@ -381,6 +395,7 @@ func TestAnIndexThatDiffersFromTheStoresDoesNotCount(t *testing.T) {
 }
 
 func TestALostIndexIsNotReplacedByAnotherRegionsThatDisagreesWithItsObjects(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions = w.cluster.Regions[:2]
 		w.endAfter(4)

@@ -31,6 +31,7 @@ func (w *world) expectRetained(region string) audit.Report {
 }
 
 func TestRetentionDeletesOldSpansAndRetriesAcrossARestart(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.region("a").Archive.Retention = testRetention
 		w.inject(func(_, op, key string) error {
@@ -60,6 +61,7 @@ func TestRetentionDeletesOldSpansAndRetriesAcrossARestart(t *testing.T) {
 }
 
 func TestNoRegionDeletesWhatOneThatKeepsLongerHasMissed(t *testing.T) {
+	t.Parallel()
 	for name, isArchived := range map[string]bool{"on air": false, "archived": true} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -87,6 +89,7 @@ func TestNoRegionDeletesWhatOneThatKeepsLongerHasMissed(t *testing.T) {
 }
 
 func TestWhatEveryRegionHasDeletedIsExpiredAndANewRegionStartsAfterIt(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		addC := w.leaveOutC()
 		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
@@ -109,6 +112,7 @@ func TestWhatEveryRegionHasDeletedIsExpiredAndANewRegionStartsAfterIt(t *testing
 }
 
 func TestARegionDoesNotCopyWhatItsRetentionWouldDelete(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.region("c").Archive.Retention = testRetention
 		w.start("a1", "b1", "c1")
@@ -124,6 +128,7 @@ func TestARegionDoesNotCopyWhatItsRetentionWouldDelete(t *testing.T) {
 }
 
 func TestAClockThatJumpsAheadDeletesNothingEarly(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(1)
 		w.region("a").Archive.Retention = testRetention
@@ -135,6 +140,7 @@ func TestAClockThatJumpsAheadDeletesNothingEarly(t *testing.T) {
 }
 
 func TestAnEndedChannelLosesItsMediaAndIsNotRecordedAgain(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(1)
 		w.region("a").Archive.Retention = testRetention
@@ -156,6 +162,7 @@ func TestAnEndedChannelLosesItsMediaAndIsNotRecordedAgain(t *testing.T) {
 }
 
 func TestAShorterRetentionWaitsADayOrForAnOperator(t *testing.T) {
+	t.Parallel()
 	for _, confirms := range []bool{false, true} {
 		inWorld(t, func(w *world) {
 			w.onlyRegions(1)
@@ -188,6 +195,7 @@ func TestAShorterRetentionWaitsADayOrForAnOperator(t *testing.T) {
 }
 
 func TestWithoutTheLogNothingIsDeleted(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.region("a").Archive.Retention = testRetention
 		w.log.down.Store(true)
@@ -202,6 +210,7 @@ func TestWithoutTheLogNothingIsDeleted(t *testing.T) {
 }
 
 func TestRetentionDeletesObjectsThatHaveNoIndex(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.region("a").Archive.Retention = testRetention
 		w.start("a1")
@@ -215,6 +224,7 @@ func TestRetentionDeletesObjectsThatHaveNoIndex(t *testing.T) {
 }
 
 func TestRetentionMakesRoomOnADiskThatTakesNotEvenItsMark(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(1)
 		w.region("a").Archive.Retention = testRetention
@@ -240,6 +250,7 @@ func TestRetentionMakesRoomOnADiskThatTakesNotEvenItsMark(t *testing.T) {
 }
 
 func TestAnEndedChannelsLastSpanStaysDeletedThoughTheStoresHaveIt(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(1)
 		w.keep, w.region("a").Archive.Retention = true, testRetention
@@ -264,6 +275,7 @@ func TestAnEndedChannelsLastSpanStaysDeletedThoughTheStoresHaveIt(t *testing.T) 
 }
 
 func TestAPackagerWithNothingOnAirTakesTheTimeFromTheLog(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(2)
 		w.keep, w.region("a").Archive.Retention, w.region("b").Archive.Retention = true, testRetention, testRetention
@@ -280,6 +292,7 @@ func TestAPackagerWithNothingOnAirTakesTheTimeFromTheLog(t *testing.T) {
 }
 
 func TestANewArchiveIsHealthyOnAChannelThatHasExpiredEverywhere(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		addC := w.leaveOutC()
 		w.region("a").Archive.Retention, w.region("b").Archive.Retention = testRetention, testRetention
@@ -302,6 +315,7 @@ func TestANewArchiveIsHealthyOnAChannelThatHasExpiredEverywhere(t *testing.T) {
 }
 
 func TestDeletingStopsAtTheNextSpanOnceThePackagerHearsOfASuspension(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(2)
 		w.gap = func(int, timeline.Slot) bool { return false }

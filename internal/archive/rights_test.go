@@ -53,6 +53,7 @@ func (w *world) confirmRetention(regions ...string) {
 }
 
 func TestAChannelsOwnRetentionWaitsForItsNoticeBothWays(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions, w.region("b").Archive.Retention = w.cluster.Regions[:2], testRetention
 		w.start("b1", "a1")
@@ -80,6 +81,7 @@ func TestAChannelsOwnRetentionWaitsForItsNoticeBothWays(t *testing.T) {
 }
 
 func TestAHoldOutlastsTheRetentionAndIsRepaired(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		for _, region := range []string{"a", "b", "c"} {
 			w.region(region).Archive.Retention = testRetention
@@ -124,6 +126,7 @@ func TestAHoldOutlastsTheRetentionAndIsRepaired(t *testing.T) {
 }
 
 func TestADroppedHoldLapsesOnlyAfterItsNotice(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(2)
 		w.region("a").Archive.Retention = testRetention
@@ -144,6 +147,7 @@ func TestADroppedHoldLapsesOnlyAfterItsNotice(t *testing.T) {
 }
 
 func TestAChannelThatIsPutBackWithoutItsTermsGetsTheSameNotice(t *testing.T) {
+	t.Parallel()
 	for _, safeguard := range []string{"a hold", "the channel's retention"} {
 		inWorld(t, func(w *world) {
 			w.recordUnder(safeguard)
@@ -181,6 +185,7 @@ func (w *world) expectErased(region string, takedown config.Takedown) {
 }
 
 func TestATakedownIsErasedEverywhereAndNeverRefilled(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(8)
 		takedown := config.Takedown{Channel: "news", From: w.spanAt(2) + 2, To: w.spanAt(5) + 2}
@@ -233,6 +238,7 @@ func TestATakedownIsErasedEverywhereAndNeverRefilled(t *testing.T) {
 }
 
 func TestATakedownThatOvertakesAWriteIsNotWritten(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(4)
 		takedown := config.Takedown{Channel: "news", From: w.spanAt(1), To: w.spanAt(1) + 2}
@@ -250,6 +256,7 @@ func TestATakedownThatOvertakesAWriteIsNotWritten(t *testing.T) {
 }
 
 func TestTheListShowsGapsHoldsAndTakedownsWithoutReadingMedia(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(1)
 		w.region("a").Archive.Retention = 12 * spanTime
@@ -298,6 +305,7 @@ func TestTheListShowsGapsHoldsAndTakedownsWithoutReadingMedia(t *testing.T) {
 }
 
 func TestATakedownIsErasedFromTheLastSpanByAPackagerThatDoesNotKnowTheEnd(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.gap = func(int, timeline.Slot) bool { return false }
 		w.endAfter(3)
@@ -318,6 +326,7 @@ func TestATakedownIsErasedFromTheLastSpanByAPackagerThatDoesNotKnowTheEnd(t *tes
 }
 
 func TestARefillIsNotDoneUntilItHasTheHolds(t *testing.T) {
+	t.Parallel()
 	for _, retention := range []time.Duration{testRetention, 0} {
 		inWorld(t, func(w *world) {
 			w.cluster.Regions = w.cluster.Regions[:2]
@@ -376,6 +385,7 @@ func (w *world) expectAlarm(region string, alarm bool) {
 }
 
 func TestAHoldOverAnEndedChannelThatHasExpiredFindsNothingBroken(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.expireThenHold(testRetention)
 		w.expectAlarm("a", false)
@@ -396,6 +406,7 @@ func TestAHoldOverAnEndedChannelThatHasExpiredFindsNothingBroken(t *testing.T) {
 }
 
 func TestTheLossOfAHeldLastSpanIsNotExcusedByAnEarlierExpiry(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.expireThenHold(0)
 		w.run(2 * spanTime)
@@ -411,6 +422,7 @@ func TestTheLossOfAHeldLastSpanIsNotExcusedByAnEarlierExpiry(t *testing.T) {
 }
 
 func TestVerifyKnowsATakedownThatItsArchiveHasMissed(t *testing.T) {
+	t.Parallel()
 	for _, witness := range []string{"a region", "a store"} {
 		inWorld(t, func(w *world) {
 			w.gap = func(int, timeline.Slot) bool { return false }
@@ -439,6 +451,7 @@ func TestVerifyKnowsATakedownThatItsArchiveHasMissed(t *testing.T) {
 }
 
 func TestVerifyDoesNotSayThatNothingIsRecordedOfAChannelThatIsHeld(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.expireThenHold(0)
 		w.run(2 * spanTime)

@@ -40,6 +40,7 @@ func (w *world) copyIn(region, backup string) {
 }
 
 func TestATakedownIsErasedAgainAfterARestoreUnderARunningPackager(t *testing.T) {
+	t.Parallel()
 	for name, restore := range restores {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -65,6 +66,7 @@ func TestATakedownIsErasedAgainAfterARestoreUnderARunningPackager(t *testing.T) 
 
 // The archive takes no recordings afterwards, so it cannot make up for what it has lost.
 func TestARolledBackArchiveNoLongerCountsForWhatItHasLost(t *testing.T) {
+	t.Parallel()
 	for moment := range 4 {
 		inWorld(t, func(w *world) {
 			w.keep, w.cluster.Retention = true, 6*spanTime
@@ -102,6 +104,7 @@ func TestARolledBackArchiveNoLongerCountsForWhatItHasLost(t *testing.T) {
 }
 
 func TestARestoreBeginsANewEra(t *testing.T) {
+	t.Parallel()
 	for name, restore := range restores {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -121,6 +124,7 @@ func TestARestoreBeginsANewEra(t *testing.T) {
 }
 
 func TestAFullDiskIsNotTakenForARollback(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		p := w.start("a1")
 		w.run(3 * spanTime)
@@ -135,6 +139,7 @@ func TestAFullDiskIsNotTakenForARollback(t *testing.T) {
 }
 
 func TestAWriteOfTheCanaryThatLandsInALaterSessionIsNoRollback(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		p := w.start("a1")
 		w.run(3 * time.Minute)

@@ -40,6 +40,7 @@ func (w *world) expectOwed() {
 }
 
 func TestARestoredSpanThatAViewerHasPlayedIsOwedThoughItIsLostBeforeTheLogHears(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		restore := w.expireArchived()
 		w.holdArchived()

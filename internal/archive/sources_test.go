@@ -14,6 +14,7 @@ import (
 )
 
 func TestAReadIsServedFromElsewhereWithinTwoSeconds(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{900 * time.Millisecond, 3 * time.Second, 30 * time.Minute} {
 		inWorld(t, func(w *world) {
 			w.endAfter(12)
@@ -49,6 +50,7 @@ func TestAReadIsServedFromElsewhereWithinTwoSeconds(t *testing.T) {
 }
 
 func TestANearbyReadWaitsForNoOtherRegionIfItsOwnLacksTheSlot(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(4)
 		reader := w.start("b1", "c1", "c2", "a1")
@@ -73,6 +75,7 @@ func TestANearbyReadWaitsForNoOtherRegionIfItsOwnLacksTheSlot(t *testing.T) {
 
 // Some tracks of the past are only at a store that is down, so asking for them fails slowly. Region b has them all.
 func TestANewArchiveCatchesUpThoughAStoreWithSomeOfThePastIsDown(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.keep = true
 		w.start("b1")

@@ -29,6 +29,7 @@ func (w *world) hasOldSpan(region string) bool {
 }
 
 func TestANoticeKeepsABackupForItsDayThoughTheRegionHasLostEverything(t *testing.T) {
+	t.Parallel()
 	for later, kept := range map[time.Duration]bool{catalog.Notice - time.Hour: true, catalog.Notice: false} {
 		inWorld(t, func(w *world) {
 			backup, _ := w.loseEveryRecord()
@@ -46,6 +47,7 @@ func TestANoticeKeepsABackupForItsDayThoughTheRegionHasLostEverything(t *testing
 }
 
 func TestRecordingsThatTheCatalogDidNotKnowAreSparedUntilConfirmed(t *testing.T) {
+	t.Parallel()
 	for name, before := range map[string]func(*world){
 		"with no ownership record": func(w *world) { w.must(os.RemoveAll(w.path("a", ownership.Dir))) },
 		"claimed long ago":         func(w *world) { w.run(claimedWithin) },
@@ -74,6 +76,7 @@ func TestRecordingsThatTheCatalogDidNotKnowAreSparedUntilConfirmed(t *testing.T)
 }
 
 func TestARegionThatStartsLateAndAloneDeletesWhatItRecords(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.onlyRegions(1)
 		w.region("a").Archive.Retention = testRetention
@@ -85,6 +88,7 @@ func TestARegionThatStartsLateAndAloneDeletesWhatItRecords(t *testing.T) {
 }
 
 func TestAnEmptyArchiveSparesNothing(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.region("a").Archive.Retention, w.keep = testRetention, true
 		w.start("b1", "c1")
@@ -97,6 +101,7 @@ func TestAnEmptyArchiveSparesNothing(t *testing.T) {
 }
 
 func TestANoticeOutlastsASnapshotWithOlderNotesThoughNobodyRemembersIt(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		recordings, snapshot := w.loseEveryRecord()
 		w.copyIn("a", snapshot)

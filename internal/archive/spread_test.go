@@ -40,6 +40,7 @@ func (w *world) expectCaughtUp(region string) {
 }
 
 func TestASpreadArchiveIsAnotherOnceOnePlaceIsUnmounted(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		_, place := w.spreadOver()
 		w.expectCaughtUp("a")
@@ -69,6 +70,7 @@ func TestASpreadArchiveIsAnotherOnceOnePlaceIsUnmounted(t *testing.T) {
 }
 
 func TestARollbackOfOnePlaceOfASpreadArchiveIsNoticed(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(12)
 		p, place := w.spreadOver()
@@ -88,6 +90,7 @@ func TestARollbackOfOnePlaceOfASpreadArchiveIsNoticed(t *testing.T) {
 }
 
 func TestASpreadArchiveTakesNoPlaceOfAnotherRegion(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		_, place := w.spreadOver()
 		w.stop("a1", "a2")
@@ -106,6 +109,7 @@ func TestASpreadArchiveTakesNoPlaceOfAnotherRegion(t *testing.T) {
 }
 
 func TestASpreadArchiveKeepsItsIdThroughARenameThatIsCutOff(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		_, place := w.spreadOver()
 		w.stop("a1", "a2")

@@ -7,6 +7,7 @@ import (
 )
 
 func TestAPackagerReadsItsRecordingsAtOnceThoughARegionIsSilent(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.gap = func(int, int64) bool { return false }
 		w.start("a1")

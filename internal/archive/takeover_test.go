@@ -24,6 +24,7 @@ func (w *world) startPair() (owner, deputy *packager) {
 }
 
 func TestASlowArchiveGetsNoSecondWriter(t *testing.T) {
+	t.Parallel()
 	for _, fails := range []bool{false, true} {
 		inWorld(t, func(w *world) {
 			w.endAfter(8)
@@ -53,6 +54,7 @@ func TestASlowArchiveGetsNoSecondWriter(t *testing.T) {
 }
 
 func TestAnOwnerThatAnswersButCannotWriteIsRelieved(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(20)
 		owner, _ := w.startPair()
@@ -67,6 +69,7 @@ func TestAnOwnerThatAnswersButCannotWriteIsRelieved(t *testing.T) {
 }
 
 func TestADeadOwnerIsRelievedThoughThePlanKeepsChanging(t *testing.T) {
+	t.Parallel()
 	for _, hangs := range []bool{false, true} {
 		inWorld(t, func(w *world) {
 			owner, _ := w.startPair()
@@ -89,6 +92,7 @@ func TestADeadOwnerIsRelievedThoughThePlanKeepsChanging(t *testing.T) {
 }
 
 func TestNothingIsOverdueInAHealthyRegion(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		owner, deputy := w.startPair()
 		for range 60 {

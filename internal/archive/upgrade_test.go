@@ -54,6 +54,7 @@ func (w *world) importCatalog(remembered ...upgrade.Record) {
 }
 
 func TestUntilTheImportPackagersRecordReportAndServeAndDeleteNothing(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.asUpgraded()
 		before := w.files("a")
@@ -96,6 +97,7 @@ func TestUntilTheImportPackagersRecordReportAndServeAndDeleteNothing(t *testing.
 }
 
 func TestAnImportKeepsTheLongestRetentionAndEveryHoldWhoeverKnowsOfIt(t *testing.T) {
+	t.Parallel()
 	for _, knower := range []string{"the archive", "another region", "a packager"} {
 		inWorld(t, func(w *world) {
 			w.asUpgraded()
@@ -128,6 +130,7 @@ func TestAnImportKeepsTheLongestRetentionAndEveryHoldWhoeverKnowsOfIt(t *testing
 }
 
 func TestARegionThatCannotReadItsOldTermsDoesNotVouchForAShorterRetention(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.asUpgraded()
 		w.must(os.WriteFile(w.path("b", "_archive/terms.json"), nil, 0o600))
@@ -143,6 +146,7 @@ func TestARegionThatCannotReadItsOldTermsDoesNotVouchForAShorterRetention(t *tes
 }
 
 func TestAnArchiveFromBeforeClaimsWaitsOnlyForARetentionThatWouldDeleteSomething(t *testing.T) {
+	t.Parallel()
 	for retention, waits := range map[time.Duration]bool{720 * time.Hour: false, testRetention: true} {
 		inWorld(t, func(w *world) {
 			w.cluster.Regions = w.cluster.Regions[:1]
@@ -165,6 +169,7 @@ func TestAnArchiveFromBeforeClaimsWaitsOnlyForARetentionThatWouldDeleteSomething
 
 // 01d3ce3 marked a claim as blind if no other region answered, as at a cluster's first start.
 func TestAnImportSparesABlindClaimOnlyIfTheReleaseBeforeStillDid(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		claimedAfter, importedAfter time.Duration // the channel's start
 		spared                      bool
@@ -192,6 +197,7 @@ func TestAnImportSparesABlindClaimOnlyIfTheReleaseBeforeStillDid(t *testing.T) {
 
 // The channel's own retention is shorter than either region's. It is in force in a, and still pending in b.
 func TestAnImportGivesNoNoticeToAChannelsRetentionThatIsInForce(t *testing.T) {
+	t.Parallel()
 	const own = testRetention / 2
 	for _, packagerKeepsMore := range []bool{false, true} {
 		inWorld(t, func(w *world) {

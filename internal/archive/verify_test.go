@@ -31,6 +31,7 @@ var harms = map[string]func(w *world, key string){
 }
 
 func TestEveryHarmToEveryObjectIsFoundAndRepaired(t *testing.T) {
+	t.Parallel()
 	for _, source := range []string{"another region", "a store"} {
 		t.Run(source, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -68,6 +69,7 @@ func TestEveryHarmToEveryObjectIsFoundAndRepaired(t *testing.T) {
 }
 
 func TestVerifyFindsADamagedNoteOfAChannelsEnd(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(2)
 		w.start("a1", "b1")
@@ -108,6 +110,7 @@ func TestVerifyFindsADamagedNoteOfAChannelsEnd(t *testing.T) {
 }
 
 func TestAnObjectIsRepairedFromTwoDamagedCopiesAndOtherwiseLeftAsItIs(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(2)
 		w.start("a1", "b1")
@@ -130,6 +133,7 @@ func TestAnObjectIsRepairedFromTwoDamagedCopiesAndOtherwiseLeftAsItIs(t *testing
 }
 
 func TestVerifyingGoesOnPastSpansThatAreLostEverywhere(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(6)
 		w.start("a1")

@@ -16,6 +16,7 @@ func (f faulty) Sweep(ctx context.Context) error {
 }
 
 func TestABucketThatKeepsVersionsIsReportedForAChannelsRetentionToo(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.cluster.Regions, w.keepsVersions = w.cluster.Regions[:2], true
 		w.start("b1", "a1")

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAPackagerSaysWhenItCannotVouchForItsArchive(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"out of reach", "gone", "gone at a start"} {
 		inWorld(t, func(w *world) {
 			w.keep = true
@@ -48,6 +49,7 @@ func TestAPackagerSaysWhenItCannotVouchForItsArchive(t *testing.T) {
 }
 
 func TestAReportEndsWithItsChannelWorker(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < spanTime; delay += spanTime / 4 {
 		inWorld(t, func(w *world) {
 			owner, deputy := w.startPair()
@@ -67,6 +69,7 @@ func TestAReportEndsWithItsChannelWorker(t *testing.T) {
 }
 
 func TestAChannelWhoseRecordingsCannotBeReadDoesNotCount(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		failing         []string
 		ended, restarts bool
@@ -111,6 +114,7 @@ func TestAChannelWhoseRecordingsCannotBeReadDoesNotCount(t *testing.T) {
 }
 
 func TestAnArchiveThatGivesIndexesAndRefusesMediaDoesNotCount(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(w *world) {
 		w.endAfter(2)
 		p := w.start(w.owner("a"))

@@ -38,6 +38,7 @@ func TestChannelsOfOverloadedStoresAreRecordedOneAtATimeAndThenMoreAndMore(t *te
 }
 
 func TestASpanIsPutOffOnceWhileItsHoldersAreBehind(t *testing.T) {
+	t.Parallel()
 	const spans = 6
 	// waits returns how long after its end each span is first read.
 	waits := func(behind bool) map[timeline.Slot]time.Duration {
