@@ -43,3 +43,13 @@ Where a mark came back, the looser bound stays beside it with no mark, so that t
 
 The same reader checked these, and found them as strict, but for one limit. `TestALossAtOneSiteOrTwoIsNeverSeen` read its recording 1 s after the end, and now has promise 5's three segments.
 Three drills have [a mark](bugs/slow-start-spends-the-margin.md) that matches only if the logs show a slow start of a store.
+
+## Changed to give the browser tests room
+
+No limit was changed. [The journal](room-for-real-time-tests.md) has the reasons.
+
+| Tests | What changed | What they no longer try |
+|---|---|---|
+| All with a browser | They have cores of their own, Chromium's headless shell, and files in memory. | Players on crowded cores, and their stores on a disk |
+| Those with a low-latency Shaka | It has [the settings that are now advised](bugs/shaka-advice-leaves-too-little.md). | A viewer with under half a second in hand |
+| `test/players/breaks_test.go` | A splice falls where the test says. | The other places to which a slow command moved it. One shows [an open bug](bugs/dashjs-skips-a-short-piece.md). |

@@ -22,14 +22,17 @@ So has [a slot at one site in a test of full disks](bugs/undecided-slot-taken-fo
 
 A model ran these again on three busy cores, with the logs kept. Those that it traced are [a slot whose encoders were killed](bugs/test-kills-late-ffmpegs.md), [a recording that was read too soon](bugs/test-reads-an-open-recording.md),
 [a stall of hls.js](bugs/test-player-lacks-its-workaround.md), [three stories of head ends](bugs/stories-need-a-punctual-feed.md) and [drills whose stores start slowly](bugs/slow-start-spends-the-margin.md).
-So are [lost slots of sound](bugs/lagging-encoders-pass-for-punctual.md), [a starved ffmpeg's backlog](bugs/starved-ffmpeg-loses-its-backlog.md), [the wrong site's sound](bugs/wrong-programme-beats-lagging-sites.md) and [a viewer who was cut off](bugs/live-viewer-cut-off-for-rewinds.md). These are left:
+So are [lost slots of sound](bugs/lagging-encoders-pass-for-punctual.md), [a starved ffmpeg's backlog](bugs/starved-ffmpeg-loses-its-backlog.md), [the wrong site's sound](bugs/wrong-programme-beats-lagging-sites.md) and [a viewer who was cut off](bugs/live-viewer-cut-off-for-rewinds.md).
+So are [the stalls of players with parts](room-for-real-time-tests.md). These are left:
 
 | Test | What is known | What is not |
 |---|---|---|
 | `TestALossAtOneSiteOrTwoIsNeverSeen` once had two gaps in slots that only one site was fed. | That site's pictures missed the last deadline, and its sound came. It began just as every site starts a second ffmpeg, on three cores that a drill was also using. In later runs on crowded cores, ffmpegs with pictures waited 18 times as long as they ran. | That they were starved in that run. The encoders logged nothing. |
 | `TestASiteThatMissesAJumpComesBackInStep` once lost one slot on two channels. | The only site with it missed the last deadline. It passed one run on three cores that another test had saturated. | Whether another site was on time. |
-| `TestPartsReachTheScreenSoonThroughFaults` once missed its delay, with over 140 threads waiting for 32 cores. | It failed both runs on three cores, where `.ci/run` gives it five. Parts took up to 1.5 s to load, players stalled, and they make up only a tenth of a second in each. With two of its six players it passed there. | Whether the first failure was the same, since no log is left. |
 | `TestEventsOutliveTheSiteThatTakesTheirPushes` was [once on air again after over 8 s](events-that-run-themselves.md#room). | Both new senders reached the gateway 4 s after they were started. In two runs on three cores, senders took under 0.5 s to start, and were on air within 5 s. | Whether they started late. It was not reproduced. |
+
+All three passed when they shared ten cores with each other, and with twelve x264s for 20 s. The senders were then on air again after 5.7 and 6.5 s.
+The first two are in packages that could together fill CI's machine, and [no longer run together](room-for-real-time-tests.md#the-system-tests).
 
 Five drills that shared three cores never began to publish. Their relays, which have one thread there, had run for about a sixtieth of the time that they had waited, and held 5,000 to 11,000 sockets each.
 With a higher priority that fell to about 550, but the stores' syncs then took over 5 s. In one pair of drills beside 15 busy loops, both failed with and without that priority, so the relay was not changed.
