@@ -22,7 +22,7 @@ Where a mark came back, the looser bound stays beside it with no mark, so that t
 | Test | What it no longer tries |
 |---|---|
 | `test/players/cdns_test.go` | Shaka in HLS with a token leaves before its CDN dies. |
-| `test/archive/late_archived_test.go` | It waits for the second site's verdict on late copies before it takes the disk. Without that wait it shows [an open bug](bugs/lone-second-copy-stays-doubted.md) on busy cores. |
+| `test/archive/late_archived_test.go` | It waits for the second site's verdict on late copies before it takes the disk. Without that wait it can reach [a limit](bugs/lone-second-copy-stays-doubted.md) on busy cores. |
 | `test/players/breaks_test.go` | A protected break is under [the mark for stalls on a slate](bugs/protected-slate-stalls-busy-players.md), and runs with no parts. |
 
 ## Kept
