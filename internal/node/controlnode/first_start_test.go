@@ -48,6 +48,15 @@ func (c *cluster) memoryOf(store string) voterset.Memory {
 	return memory
 }
 
+// memoryOfUnused demands that the store is taken for new. It asks again if no member answers in time, since a store must then count as in use.
+func (c *cluster) memoryOfUnused(store string) (memory voterset.Memory) {
+	await(c.t, store+" is taken for new", func() bool {
+		memory = c.memoryOf(store)
+		return memory != voterset.Lost
+	})
+	return memory
+}
+
 func TestAnEmptyStoreIsNewOnlyIfEveryNodeAndArchiveSaysSo(t *testing.T) {
 	c := start(t)
 	c.keepImage()
@@ -81,10 +90,7 @@ func TestAnEmptyStoreOfARunningClusterIsNewOnlyIfItHasNoChannel(t *testing.T) {
 	if isNew, _ := c.firstStarts(time.Minute, "a"); isNew != 0 {
 		t.Error("a store that has a channel is taken for new")
 	}
-	memory := c.memoryOf("spare")
-	if memory == voterset.Lost {
-		t.Error("a store that has none is not")
-	}
+	memory := c.memoryOfUnused("spare")
 	if created := c.live("b").Current().Channels[0].Creation.Edition; memory.Covers(created) {
 		t.Errorf("with the memory %d, it claims never to have voted on a channel of edition %d", memory, created)
 	}
@@ -117,7 +123,7 @@ func TestAStoreThatHasNeverStartedIsNewThoughItHasAChannel(t *testing.T) {
 	if isNew, _ := c.firstStarts(time.Minute, "a2", "b2", "c2"); isNew != 3 {
 		t.Errorf("only %d of three stores that have never started are taken for new", isNew)
 	}
-	memory := c.memoryOf("a2")
+	memory := c.memoryOfUnused("a2")
 	c.start("a2")
 	match, news := c.live("a2").Current().Channel("match"), c.live("a").Current().Channel("news")
 	if !memory.Covers(match.Creation.Edition) || memory.Covers(news.Creation.Edition) {
@@ -149,7 +155,7 @@ func TestAnAddedStoreObeysNoPlanUntilItsStartIsRecorded(t *testing.T) {
 func TestARecoveredLogVouchesForNoEarlierStore(t *testing.T) {
 	c := addGroup(t)
 	await(t, "a packager has the new nodes", func() bool { return c.live("n").Current().Store("a2") != nil })
-	before := c.memoryOf("a2")
+	before := c.memoryOfUnused("a2")
 	c.empty(stores...)
 	for _, name := range stores {
 		c.live(name)
