@@ -1,5 +1,7 @@
 # Leaving slow machines
 
+Stalls now count only while [work waits long](moving-off-lagging-stores.md#moving-less), and late slots move channels by a quicker rule.
+
 ## The problem
 
 On separate machines, the worst lag through a site's loss went with hosts that had lost half their time to other tenants. Three sites hide one slow store, since routes go round it. Once another site is lost, every slot needs it.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/protocol/wire"
@@ -14,12 +15,16 @@ type Envelope struct {
 	from   string
 	header wire.Header
 	items  []wire.Item
+	size   int
 }
+
+// Size returns how many bytes it came in.
+func (e *Envelope) Size() int { return e.size }
 
 // OpenEnvelope reads one. It needs no store, and so no lock.
 func OpenEnvelope(from string, sealed []byte) (*Envelope, error) {
 	header, items, err := wire.Open(sealed)
-	return &Envelope{from, header, items}, err
+	return &Envelope{from, header, items, len(sealed)}, err
 }
 
 // Receive opens an envelope, and hears all of it.
@@ -53,6 +58,24 @@ func (s *Store) Hear(e *Envelope, now timeline.Instant) (more bool, err error) {
 		s.hearItem(p, item)
 	}
 	return false, nil
+}
+
+// HearAhead takes the proposals of voter sets out of an envelope that waits behind others, and hears them now. They are what relieves
+// a store that is behind. It leaves them in if the header has news of either store's history, which only Hear may act on.
+func (s *Store) HearAhead(e *Envelope, now timeline.Instant) {
+	s.clock.Advance(now)
+	p, h := s.peers.Named(e.from), &e.header
+	if p == nil || !p.Present || !p.IsStore || !s.history.Contains(h.Yours) || h.Mine.Boot != p.Stamp.Boot || h.Mine.Incarnation != p.Stamp.Incarnation {
+		return
+	}
+	e.items = slices.DeleteFunc(e.items, func(item wire.Item) bool {
+		_, goesAhead := item.Message.(*wire.Proposal)
+		if goesAhead {
+			p.Stamp.Follow(h.Mine, h.Checked)
+			s.hearItem(p, item)
+		}
+		return goesAhead
+	})
 }
 
 func (s *Store) hearItem(p *health.Peer, item wire.Item) {

@@ -2,9 +2,9 @@
 
 **Found by** a model tester, in a drill with 300 channels. A store got under a third of the processor time that it needed, beside one with room. Its channels were up to 13 s late, and on time again after 22 to 24 s.
 
-**Cause.** Finding a store slow takes at least 7 s, and the move's notice 5 to 7 s more. The backlog does not move, and with a site away each of its slots needs that store's vote.
-[Shedding by the lock's busy time](../overworked-stores.md) came later, and helps only before the collapse. With it, the simulator still commits the move after 8 to 9 s. The drill was not run again.
+**Cause.** Finding a store slow took at least 7 s, and the move's notice 5 to 7 s more. Both are [now cut](../moving-off-lagging-stores.md), to 2.7 s in all. But the backlog does not move, and with a site away each of its slots needs that store's vote.
+In the same drill, channels were still 11.6 s late, and on time again after 13 s.
 
-**Not tried.** Moving at once, as off a dead store, and letting the new store decide the backlog.
+**Not tried.** Letting the new store decide the backlog, which needs a new rule for voter sets.
 
 **Test.** `TestLiveStaysOnTimeAsAStoreIsStarvedWhileASiteIsAway` is marked.

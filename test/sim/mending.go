@@ -10,6 +10,7 @@ import (
 	"lockstep/internal/control/mend"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
+	"lockstep/internal/store/policy"
 )
 
 // election is how long the members take to replace a leader.
@@ -47,23 +48,39 @@ func (w *world) startMending() *menders {
 		m.members[site] = &mender{host: w.processes[w.cluster.Sites[site].Member().Name].node.(*storeNode)}
 	}
 	for _, s := range w.stores {
-		before := s.worked
-		m.repeat(reports.ReportEvery, func() {
-			m.report(s, min(1, float64(s.worked-before)/float64(reports.ReportEvery)))
-			before = s.worked
-		})
+		m.keepReporting(s)
 	}
 	m.repeat(250*ms, m.tick)
 	return m
 }
 
+func (m *menders) keepReporting(s *storeNode) {
+	worked, stalled, at := s.worked, s.stalled, m.now
+	report := func() {
+		share := func(d time.Duration) float64 { return min(1, float64(d)/float64(max(m.now-at, ms))) }
+		m.report(s, reports.Report{Locked: share(s.worked - worked), Stalled: share(s.stalled - stalled)})
+		worked, stalled, at = s.worked, s.stalled, m.now
+	}
+	look := func() {
+		if s.core.LookForHoldups(s.instant()) {
+			report()
+		}
+	}
+	m.repeat(reports.ReportEvery, report)
+	m.repeatFrom(0, policy.HoldupEvery, func() { s.later(0, look) })
+}
+
 func (m *menders) repeat(period time.Duration, do func()) {
+	m.repeatFrom(m.dice.between(0, period), period, do)
+}
+
+func (m *menders) repeatFrom(first, period time.Duration, do func()) {
 	var again func()
 	again = func() {
 		m.after(period, again)
 		do()
 	}
-	m.after(m.dice.between(0, period), again)
+	m.after(first, again)
 }
 
 // isUp is true of the slow store in its stalls, which only delay what it sends and hears.
@@ -73,16 +90,20 @@ func (m *menders) reaches(a, b *storeNode) bool {
 	return m.isUp(a) && m.isUp(b) && (a == b || m.net.open(a.place, b.place))
 }
 
-func (m *menders) report(s *storeNode, locked float64) {
+func (m *menders) report(s *storeNode, r reports.Report) {
 	if !m.isUp(s) {
 		return
 	}
-	r := reports.Report{Boot: uint64(s.incarnation), Cores: 4, Locked: locked, Behind: s.core.Behind(s.instant()), WriteTime: max(s.writeTime, s.disk.slowMedia/2)}
+	r.Boot, r.Cores, r.Behind, r.WriteTime = uint64(s.incarnation), 4, s.core.Behind(s.instant()), max(s.writeTime, s.disk.slowMedia/2)
 	if s.disk.votesFail+s.disk.mediaFails+s.disk.full > 0 {
 		r.Trouble = "its disk takes no writes"
 	}
 	if s == m.slow {
 		r.Stalled = 0.5
+	}
+	r.Holdups = map[string]reports.Holdup{}
+	for name, h := range s.core.Holdups() {
+		r.Holdups[name] = reports.Holdup(h)
 	}
 	for _, peer := range s.core.Peers() {
 		if peer.Role == "store" && peer.Live {
@@ -91,7 +112,12 @@ func (m *menders) report(s *storeNode, locked float64) {
 	}
 	for _, member := range m.members {
 		if m.reaches(s, member.host) && m.deaf[[2]*storeNode{s, member.host}] == 0 {
-			member.host.later(m.transit(s.place, member.host.place), func() { member.survey.Hear(s.name, r) })
+			member.host.later(m.transit(s.place, member.host.place), func() {
+				member.survey.Hear(s.name, r)
+				if len(r.Holdups) > 0 && member == m.leader && m.hasQuorum(member) {
+					m.reassign(member.DecideLate(member.look(m.cluster, m.began.Add(m.now))))
+				}
+			})
 		}
 	}
 }

@@ -28,6 +28,7 @@ const slice = 10 * ms
 type processor struct {
 	busyUntil time.Duration
 	worked    time.Duration
+	stalled   time.Duration // as a node measures that, which misses the first slice of each stall
 	queues    [lanes][]event
 	turn      lane
 	turnEnds  time.Duration // for uploads and fetches
@@ -55,7 +56,7 @@ func (p *process) steal(d time.Duration) {
 	if p.busyUntil < p.now {
 		p.busySince = p.now
 	}
-	p.busyUntil = max(p.busyUntil, p.now) + d
+	p.busyUntil, p.stalled = max(p.busyUntil, p.now)+d, p.stalled+max(d-slice, 0)
 }
 
 // free reports whether the next event may run now. Less than a millisecond is not worth an event.

@@ -15,7 +15,7 @@ const (
 
 // Stalls measures for what share of the time the process cannot run, as when its machine's processors go to other tenants.
 // It samples how long a goroutine that takes no lock waits to be woken, so the process's own load hardly shows in it.
-type Stalls struct{ samples, missed atomic.Int64 }
+type Stalls struct{ samples, missed, longest atomic.Int64 }
 
 // Watch takes samples until ctx ends.
 func (s *Stalls) Watch(ctx context.Context) {
@@ -33,6 +33,7 @@ func (s *Stalls) Watch(ctx context.Context) {
 
 // note counts one sample, and those that fell due while it waited.
 func (s *Stalls) note(wait time.Duration) {
+	s.longest.Store(max(s.longest.Load(), int64(wait)))
 	s.samples.Add(1 + int64(wait/sampleEvery))
 	s.missed.Add(int64((wait + sampleEvery - usualWait) / sampleEvery))
 }
@@ -41,3 +42,6 @@ func (s *Stalls) note(wait time.Duration) {
 func (s *Stalls) Share() float64 {
 	return min(1, float64(s.missed.Swap(0))/float64(max(s.samples.Swap(0), 1)))
 }
+
+// Longest returns the longest wait since the last call.
+func (s *Stalls) Longest() time.Duration { return time.Duration(s.longest.Swap(0)) }

@@ -38,8 +38,8 @@ const (
 	MuchQuicker = 3
 
 	// MaxReport is the most bytes of a report as JSON.
-	MaxReport = 64 << 10
-	maxCores  = 1 << 16
+	MaxReport             = 64 << 10
+	maxCores, maxChannels = 1 << 16, 1 << 24
 )
 
 // Report is what a store, an encoder or a packager says of itself.
@@ -67,8 +67,10 @@ type Report struct {
 	// Locked is the share of it for which a store's one lock was taken. Stores of c35a30af do not say.
 	Locked float64 `json:"locked,omitempty"`
 	// Behind is the age of the oldest live work that has waited for a store alone, in the last 2 to 2.5 s. It leaves out
-	// waits for peers, and is not averaged. Stores of 9b6c3242 do not say.
+	// waits for peers, and is not averaged. Of another node, it is the longest stall since the last report. Nodes of 9b6c3242 do not say.
 	Behind time.Duration `json:"behind_ns,omitempty"`
+	// Holdups names the stores of other sites that keep making a store's live slots late.
+	Holdups map[string]Holdup `json:"holdups,omitempty"`
 
 	// Disk is how many bytes of media a store can hold, with those that it has.
 	Disk int64 `json:"disk,omitempty"`
@@ -84,6 +86,12 @@ type Report struct {
 	Releases []config.Release `json:"releases,omitempty"`
 	// Senders is the latest push of each of an encoder's stream keys.
 	Senders map[gateway.Digest]gateway.Sender `json:"senders,omitempty"`
+}
+
+// Holdup is how many of the channels that need a store are late.
+type Holdup struct {
+	Late     int `json:"late"`
+	Channels int `json:"channels"`
 }
 
 // Receipt answers a Report.
@@ -104,6 +112,11 @@ func (r Receipt) Aged(by time.Duration) (lapses []time.Duration) {
 func (r *Report) Check() error {
 	if r.Cores < 1 || r.Cores > maxCores || r.Busy < 0 || r.Busy > maxCores || r.Disk < 0 || r.Used < 0 || r.WriteTime < 0 || r.WellFor < 0 || r.Behind < 0 || r.Stalled < 0 || r.Stalled > 1 || r.Locked < 0 || r.Locked > 1 {
 		return errors.New("a figure of the report is out of range")
+	}
+	for store, h := range r.Holdups {
+		if h.Late < 0 || h.Late > h.Channels || h.Channels > maxChannels {
+			return fmt.Errorf("the count of channels that wait for %.100s is out of range", store)
+		}
 	}
 	return nil
 }

@@ -226,7 +226,7 @@ func (r *relief) mayReplaceStore(ch *config.Channel) bool {
 	if next == r.failed { // a late source has yet to reach it
 		voters[r.site] = next
 	}
-	present := slices.DeleteFunc(slices.Clone(voters[:]), func(store string) bool { return !r.isObserver(store) })
+	present := slices.DeleteFunc(slices.Clone(voters[:]), func(store string) bool { return !r.isObserver(store) && !r.isWaitedFor(store) })
 	isAiling := func(store string) bool { return store != r.failed && r.nodes[store].sickFor > ailingAfter }
 	return voters[r.site] == r.failed && len(present) >= outcome.Sites-1 && (isDead || !slices.ContainsFunc(present, isAiling))
 }

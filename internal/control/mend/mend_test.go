@@ -87,7 +87,7 @@ func (r *rig) run(d time.Duration) {
 		var due []draft.Reassignment
 		due, r.short = r.Decide(room)
 		if r.now.Nanosecond() == 0 {
-			due = append(due, r.vet(r.DecideSlow(room))...)
+			due = slices.Concat(due, r.DecideLate(room), r.vet(r.DecideSlow(room)))
 		}
 		for _, move := range due {
 			switch ch := r.plan.Channel(move.Channel); {

@@ -31,12 +31,12 @@ const (
 // effort is what a store's Locked has been spent on.
 type effort struct {
 	segments float64       // a second, averaged like Locked
-	overFor  time.Duration // for how long Locked has been tooLocked or more
+	overFor  time.Duration // for how long Locked has been tooLocked or more, and work has waited for that
 }
 
 func (n *node) observeEffort(segments float64, passed time.Duration) {
 	n.effort.segments += (segments - n.effort.segments) * float64(passed) / float64(load.QuickSmoothing*load.ReportEvery)
-	if n.effort.overFor += passed; n.Locked < tooLocked || !n.inTouch() {
+	if n.effort.overFor += passed; n.Locked < tooLocked || !n.inTouch() || n.isOnTime() {
 		n.effort.overFor = 0
 	}
 }
@@ -63,11 +63,11 @@ func (r *relief) excess() float64 {
 	return r.room.Peak(r.failed, load.Moment(r.room.Now().Add(worthLeaving))).Segments - keeps
 }
 
-// segmentCosts returns how much of each store's time one more segment a second would take.
+// segmentCosts returns how much of each store's time one more segment a second would take. A store that makes slots late is no guide to others.
 func (r *relief) segmentCosts(stores []string) map[string]float64 {
 	var locked, segments, count float64
 	for _, n := range r.nodes {
-		if n.inTouch() && n.Locked > 0 {
+		if n.inTouch() && n.Locked > 0 && n.holdsUp.Late == 0 {
 			locked, segments, count = locked+n.Locked, segments+n.effort.segments, count+1
 		}
 	}
@@ -75,6 +75,9 @@ func (r *relief) segmentCosts(stores []string) map[string]float64 {
 	for _, name := range stores {
 		n := r.nodes[name]
 		costs[name] = (n.Locked + weight*locked) / max(n.effort.segments+weight*segments, idleSegments)
+		if giver, taker := r.room.Nodes.Store(r.failed), r.room.Nodes.Store(name); giver != nil && giver.Group != taker.Group {
+			costs[name] *= guestCosts
+		}
 	}
 	return costs
 }
@@ -86,10 +89,10 @@ func (r *relief) withTimeFor(stores []string, costs map[string]float64, need loa
 	within := func(limit float64) []string {
 		return slices.DeleteFunc(slices.Clone(stores), func(name string) bool {
 			n := r.nodes[name]
-			return n.Locked+guestCosts*costs[name]*max(0, r.room.Expected(name, soon).Segments+need.Segments-n.effort.segments) > limit
+			return n.Locked+costs[name]*max(0, r.room.Expected(name, soon).Segments+need.Segments-n.effort.segments) > limit
 		})
 	}
-	if roomy := within(wellLocked); len(roomy) > 0 || r.nodes[r.failed].Locked < fullyLocked {
+	if roomy := within(wellLocked); len(roomy) > 0 || r.nodes[r.failed].Locked < fullyLocked && !r.isWaitedFor(r.failed) {
 		return roomy
 	}
 	return within(tooLocked)

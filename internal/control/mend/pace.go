@@ -13,6 +13,8 @@ import (
 const (
 	// wakeups is roughly how often a slot waits for a node's processors on its way through. One stall among them makes it late.
 	wakeups = 10
+	// costlyWait is the shortest that takes a slot past half a second.
+	costlyWait = 200 * time.Millisecond
 	// A node may make toleratedShare of its slots late for good. It is outpaced once the rest add up to patience's worth of slots.
 	// No second counts for more than all its slots, so a short burst is never enough, however hard.
 	toleratedShare, patience = 0.3, 5 * time.Second
@@ -35,6 +37,9 @@ type pace struct {
 // alike, one is always having a few good seconds.
 func (n *node) yardstick() float64 { return max(n.Stalled, n.pace.usual) }
 
+// isOnTime reports whether a node says that none of its work has waited long, whatever its stalls add up to.
+func (n *node) isOnTime() bool { return n.Behind > 0 && n.Behind < costlyWait }
+
 // lateShare estimates how many of a node's slots meet a stall. It leaves out the stalls that another's yardstick could account for.
 func lateShare(stalled, yardstick float64) float64 {
 	return 1 - math.Pow(1-max(0, stalled-load.MuchQuicker*yardstick), wakeups)
@@ -53,7 +58,7 @@ func (w *Watch) observePace(room *load.Room, names []string, passed time.Duratio
 	quickest := yardsticks[(len(yardsticks)-1)/10] // in a large site it takes a tenth of them, since one may be lucky or idle
 	for _, name := range names {
 		n, late := w.nodes[name], 0.0
-		if n.inTouch() {
+		if n.inTouch() && !n.isOnTime() {
 			late = lateShare(n.LastStalled, quickest)
 		}
 		n.pace.observe(time.Duration((late-toleratedShare)*float64(passed)), w.running)
@@ -72,6 +77,9 @@ func (p *pace) observe(more, now time.Duration) {
 		p.spells = 0
 	}
 }
+
+// rest keeps channels off a node that has just lost some for being late, as after a first spell.
+func (p *pace) rest(now time.Duration) { p.spells, p.endedAt = max(p.spells, 1), now }
 
 // isShunned is true from halfway to being outpaced, since it costs little to send a new channel elsewhere, until the rest is over.
 func (p *pace) isShunned(now time.Duration) bool {

@@ -34,21 +34,15 @@ type attempt struct {
 
 // DecideSlow returns the reassignments that take channels off slow or overworked nodes. The caller makes those that the channels' stores say are safe: see IsSafe.
 func (m *Mender) DecideSlow(room *load.Room) (due []draft.Reassignment) {
-	if m.attempts == nil {
-		m.attempts = map[move]attempt{}
-	}
-	maps.DeleteFunc(m.attempts, func(_ move, a attempt) bool { return m.running >= a.until })
+	m.forgetAttempts()
 	for _, site := range m.sitesToMend(room.Nodes) {
-		if m.slowPaces[site] == nil {
-			m.slowPaces[site] = rate.NewLimiter(sitePace, siteBurst)
-		}
 		for _, name := range slices.Concat(storesOf(room.Nodes.Sites[site]), encodersOf(room.Nodes.Sites[site])) {
 			r := relief{Mender: m, room: room, site: site, failed: name}
 			switch n := m.nodes[name]; {
 			case !m.isObserver(name) || m.Failure(name) != "":
 			case n.pace.outpaced:
 				due = append(due, r.leaveSlow(n.Slowness(name))...)
-			case n.isOverworked() && !m.mostAreOverworked(room.Nodes.Sites[site]):
+			case n.isOverworked() && !m.isCatchingUp() && !m.mostAreOverworked(room.Nodes.Sites[site]):
 				due = append(due, r.leaveSlow(n.overwork(name))...)
 			}
 		}
@@ -56,43 +50,67 @@ func (m *Mender) DecideSlow(room *load.Room) (due []draft.Reassignment) {
 	return due
 }
 
-func (r *relief) leaveSlow(reason string) (due []draft.Reassignment) {
-	now, isStore := r.room.Now(), r.room.Nodes.Store(r.failed) != nil
+func (m *Mender) forgetAttempts() {
+	if m.attempts == nil {
+		m.attempts = map[move]attempt{}
+	}
+	maps.DeleteFunc(m.attempts, func(_ move, a attempt) bool { return m.running >= a.until })
+}
+
+func (r *relief) leaveSlow(reason string) []draft.Reassignment {
+	isStore := r.room.Nodes.Store(r.failed) != nil
 	takers := r.takers(slices.DeleteFunc(r.otherNodes(isStore), func(name string) bool { return !r.isRefuge(name) }))
 	if len(takers) == 0 {
 		return nil
 	}
+	return r.shed(shedding{channels: r.channels(isStore), takers: takers, segments: r.excess(), notice: config.MinNotice, reason: reason})
+}
+
+// shedding is one round of moves off a node that still works.
+type shedding struct {
+	channels, takers []string // best first
+	segments         float64  // how many a second the node should lose
+	most             int      // channels, if it is not 0
+	notice           time.Duration
+	reason           string
+}
+
+func (r *relief) shed(s shedding) (due []draft.Reassignment) {
+	now, isStore := r.room.Now(), r.room.Nodes.Store(r.failed) != nil
+	if r.slowPaces[r.site] == nil {
+		r.slowPaces[r.site] = rate.NewLimiter(sitePace, siteBurst)
+	}
 	// A node is seldom left in one round, and each further taker would need links to all the other nodes of its channels.
 	giver := r.nodes[r.failed]
-	slices.SortStableFunc(takers, func(a, b string) int { return cmp.Compare(giver.gave[b], giver.gave[a]) })
-	excess, costs := r.excess(), r.segmentCosts(takers)
-	for _, name := range r.channels(isStore) {
+	slices.SortStableFunc(s.takers, func(a, b string) int { return cmp.Compare(giver.gave[b], giver.gave[a]) })
+	costs := r.segmentCosts(s.takers)
+	for _, name := range s.channels {
 		ch, key := r.room.Active[name], move{name, r.site, isStore}
-		if r.slowPaces[r.site].TokensAt(now) < 1 || excess <= 0 {
+		if r.slowPaces[r.site].TokensAt(now) < 1 || s.segments <= 0 || s.most > 0 && len(due) == s.most {
 			break
 		}
 		if ch == nil || r.refusals[key].why != nil || r.mustWait(key) || !r.mayLeave(ch, isStore) {
 			continue
 		}
-		next := draft.Reassignment{Channel: name, Site: r.site, From: now.Add(config.MinNotice), Reason: reason}
+		next := draft.Reassignment{Channel: name, Site: r.site, From: now.Add(s.notice), Reason: s.reason}
 		need := load.StoreDemand(r.room.Nodes, ch, ch.Present(now))
 		var err error
 		if isStore {
-			next.Store, err = r.pickStore(r.withTimeFor(takers, costs, need), ch)
+			next.Store, err = r.pickStore(r.withTimeFor(s.takers, costs, need), ch)
 		} else {
-			next.Encoder, err = r.pickEncoder(takers, ch)
+			next.Encoder, err = r.pickEncoder(s.takers, ch)
 		}
 		if err == nil {
 			r.slowPaces[r.site].AllowN(now, 1)
-			excess -= need.Segments
+			s.segments -= need.Segments
 			giver.gave[cmp.Or(next.Store, next.Encoder)]++
-			due, r.attempts[key] = append(due, next), attempt{r.running + moveTakes(ch), true}
+			due, r.attempts[key] = append(due, next), attempt{r.running + s.notice + 2*ch.SegmentDuration(), true}
 		}
 	}
 	return due
 }
 
-// moveTakes is the notice, the wait for the next slot, and that slot.
+// moveTakes is the longest notice, the wait for the next slot, and that slot.
 func moveTakes(ch *config.Channel) time.Duration { return config.MinNotice + 2*ch.SegmentDuration() }
 
 // isRefuge reports whether a node would be a lasting gain. A host's stores stall together, so one slow one speaks for them all.

@@ -32,9 +32,10 @@ const (
 // Watch is what a member makes of the reports over time. Every member keeps one, so a new leader need not begin again.
 // Its durations count only time in which the member ran. The zero Watch has seen nothing.
 type Watch struct {
-	observed time.Time
-	running  time.Duration
-	nodes    map[string]*node
+	observed   time.Time
+	running    time.Duration
+	nodes      map[string]*node
+	siteAwayAt time.Duration // when a site that had been heard last had no store in touch
 }
 
 // node is the history of one store or encoder. Its times are by Watch.running.
@@ -52,6 +53,8 @@ type node struct {
 	pace     pace
 	gave     map[string]int // how many channels each other node has been given of its, while it worked
 	effort   effort
+	holdsUp  load.Holdup // by all that wait for it
+	shed     shed
 }
 
 func (n *node) inTouch() bool { return n.Heard && n.Silent < load.SilentAfter }
@@ -78,9 +81,11 @@ func (w *Watch) Observe(room *load.Room) {
 				w.nodes[name].soundAt = w.running
 			}
 		}
+		w.observeSite(site)
 		w.observePace(room, storesOf(site), passed)
 		w.observePace(room, encodersOf(site), passed)
 	}
+	w.observeHoldups()
 	for _, n := range w.nodes {
 		for _, heard := range n.Hears {
 			if n.inTouch() && w.nodes[heard] != nil {

@@ -57,6 +57,7 @@ type member struct {
 
 func newMember(n *Node) (m *member, err error) {
 	m = &member{node: n, state: state.New(), clock: api.NewClock(n.Now, timeline.Mono), unreadable: map[string]bool{}}
+	m.mending.heldUp = make(chan struct{}, 1)
 	m.Member, err = raftlog.New(raftlog.Options{
 		Store: n.Name, Dir: filepath.Join(n.self.Data, Folder), Cluster: n.creds.ClusterID(), Machine: m.state, Log: n.Log, Now: m.clock.Now,
 		Dial: n.dial, Members: m.wanted, Witnesses: n.witnesses, AskArchive: n.askArchivedPosition, SnapshotAfter: n.SnapshotAfter, WrapDatabase: n.WrapDatabase,

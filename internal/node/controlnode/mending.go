@@ -29,6 +29,7 @@ type mending struct {
 	made      atomic.Int64
 	shortages atomic.Pointer[[]mend.Shortage]
 	slow      atomic.Pointer[map[string]float64]
+	heldUp    chan struct{} // a report has named a store that makes slots late
 	receipts  atomic.Pointer[map[string]load.Receipt]
 }
 
@@ -86,6 +87,38 @@ func (m *member) mend(ctx context.Context) error {
 		return m.api.RecordReleases(ctx)
 	}
 	return nil
+}
+
+// keepRelieving answers each report of late slots as it comes. It waits for no store and no other chore.
+func (m *member) keepRelieving(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.mending.heldUp:
+		}
+		err := flight.Contain(func() error { return m.leaveLate(ctx) })
+		if err != nil && !errors.Is(err, raftlog.ErrNoQuorum) && ctx.Err() == nil {
+			m.Log.Warn("a store that makes slots late could not be wholly relieved; that will be tried again", "cause", err)
+		}
+	}
+}
+
+func (m *member) leaveLate(ctx context.Context) error {
+	if !m.Current() || !m.Status().Leads() {
+		return nil
+	}
+	var due []draft.Reassignment
+	m.loads.Look(m.Now(), func(room *load.Room) {
+		if room.Nodes != nil {
+			m.mending.mender.Observe(room)
+			due = m.mending.mender.DecideLate(room)
+		}
+	})
+	if len(due) == 0 {
+		return nil
+	}
+	return m.reassign(ctx, due)
 }
 
 // leaveSlow takes channels off slow stores and encoders. It runs beside other mending, since it waits for the stores' word.

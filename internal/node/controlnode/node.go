@@ -130,6 +130,7 @@ func Start(ctx context.Context, o Options) (*Node, error) {
 		n.running.Go(func() { n.member.noteWhatAired(ctx) })
 		n.running.Go(func() { timeline.Every(ctx, mendEndedEvery, func() { n.member.mendEnded(ctx) }) })
 		n.running.Go(func() { timeline.Every(ctx, load.ReportEvery, func() { n.member.leaveSlow(ctx) }) })
+		n.running.Go(func() { n.member.keepRelieving(ctx) })
 		n.running.Go(func() { n.member.noteSourceTimes(ctx) })
 		n.running.Go(func() { n.member.followLives(ctx) })
 		n.running.Go(func() { timeline.Every(ctx, choresEvery, func() { n.member.chores(ctx) }) })

@@ -23,6 +23,11 @@ const reportPath = Prefix + "report"
 // KeepReporting tells every member how the node is, until ctx ends. Each of them places channels, and any may lead next.
 // describe, which may be nil, adds what only the node's role knows. If it hangs the node falls silent, as it should.
 func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
+	n.KeepReportingNews(ctx, describe, nil)
+}
+
+// KeepReportingNews is KeepReporting with one more report whenever there is news.
+func (n *Node) KeepReportingNews(ctx context.Context, describe func(*load.Report), news <-chan struct{}) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	boot, used, at := rand.Uint64(), n.processorTime(), time.Now()
@@ -32,7 +37,7 @@ func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
 	var stalls usage.Stalls
 	calls.Go(func() { stalls.Watch(ctx) })
 	report := func() {
-		r := load.Report{Boot: boot, Cores: float64(usage.Cores), Stalled: stalls.Share(), Reads: outcome.Newest, Expires: n.creds.Expires()}
+		r := load.Report{Boot: boot, Cores: float64(usage.Cores), Stalled: stalls.Share(), Behind: stalls.Longest(), Reads: outcome.Newest, Expires: n.creds.Expires()}
 		usedBefore, before := used, at
 		used, at = n.processorTime(), time.Now()
 		r.Busy = max(0, used-usedBefore).Seconds() / max(at.Sub(before), load.ReportEvery).Seconds()
@@ -60,7 +65,17 @@ func (n *Node) KeepReporting(ctx context.Context, describe func(*load.Report)) {
 	}
 	report()
 	timeline.Sleep(ctx, rand.N(load.ReportEvery)) // nodes that start together do not report together
-	timeline.Every(ctx, load.ReportEvery, report)
+	ticker := time.NewTicker(load.ReportEvery)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-news:
+			report()
+		case <-ticker.C:
+			report()
+		}
+	}
 }
 
 // lapses is the last receipt that told a node of any. One with none may be from a member that has just started.
@@ -103,5 +118,11 @@ func (m *member) serveReport(w http.ResponseWriter, r *http.Request) {
 	}
 	m.node.creds.NoteEnd(pki.Peer(r), report.Expires)
 	m.loads.Hear(pki.Peer(r).Name, report)
+	if len(report.Holdups) > 0 {
+		select {
+		case m.mending.heldUp <- struct{}{}:
+		default: // the round that is due will see this report too
+		}
+	}
 	mtls.Reply(w, m.mending.receipt(pki.Peer(r).Name))
 }

@@ -2,6 +2,8 @@ package storenode
 
 import (
 	"cmp"
+	"context"
+	"sync"
 	"time"
 
 	"lockstep/internal/control/load"
@@ -9,7 +11,25 @@ import (
 	"lockstep/internal/protocol/presentation"
 	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
+	"lockstep/internal/store/policy"
 )
+
+// keepReporting tells the control members how the store is, and at once when a peer begins to make its slots late.
+func (n *node) keepReporting(ctx context.Context) {
+	news := make(chan struct{}, 1)
+	var looking sync.WaitGroup
+	defer looking.Wait()
+	looking.Go(func() {
+		timeline.Every(ctx, policy.HoldupEvery, func() {
+			n.voter.current().read(func(core *store.Store, now timeline.Instant) {
+				if core.LookForHoldups(now) {
+					wake(news)
+				}
+			})
+		})
+	})
+	n.control.KeepReportingNews(ctx, n.describe, news)
+}
 
 // describe fills in the store's report to the control members. It looks at no channel, since votes wait meanwhile.
 func (n *node) describe(r *load.Report) {
@@ -20,6 +40,10 @@ func (n *node) describe(r *load.Report) {
 	r.WriteTime = max(space.Writing, n.voter.writeTime(timeline.Mono()))
 	n.voter.current().read(func(core *store.Store, now timeline.Instant) {
 		r.Locked, r.Behind = n.voter.mu.share(now.Mono), core.Behind(now)
+		r.Holdups = map[string]load.Holdup{}
+		for name, h := range core.Holdups() {
+			r.Holdups[name] = load.Holdup(h)
+		}
 		r.Hears, r.Releases = core.HeardEncoders(), core.Releases()
 		for _, peer := range core.Peers() {
 			if peer.Role == "store" && peer.Live {

@@ -6,7 +6,6 @@ package storenode
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -19,11 +18,9 @@ import (
 	"lockstep/internal/base/flight"
 	"lockstep/internal/base/monitor"
 	"lockstep/internal/base/socket"
-	"lockstep/internal/media/timeline"
 	"lockstep/internal/node/controlnode"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
-	"lockstep/internal/store"
 	"lockstep/internal/store/medialog"
 	"lockstep/internal/store/policy"
 	"lockstep/internal/transport/link"
@@ -75,6 +72,7 @@ type node struct {
 	mesh           *link.Mesh
 	media          *medialog.Log
 	voter          *voter
+	inboxes        inboxes
 	reads          *reads
 	reserves       reserves
 	ticks          ticks
@@ -153,6 +151,8 @@ func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *sl
 	defer n.media.Close()
 	n.trunks = trunk.NewPool(n.creds)
 	defer n.trunks.Close()
+	n.inboxes.open()
+	defer n.inboxes.hearing.Wait()
 	n.mesh = link.New(n.creds, name, n.receive, log)
 	defer n.mesh.Close()
 	n.metrics = newMetrics(n)
@@ -210,7 +210,7 @@ func (n *node) run(ctx context.Context, changed <-chan struct{}) error {
 	if n.control != nil {
 		n.others = newOtherChannels(n.control)
 		workers.Go(func() { n.others.Run(ctx) })
-		workers.Go(func() { n.control.KeepReporting(ctx, n.describe) })
+		workers.Go(func() { n.keepReporting(ctx) })
 		workers.Go(func() { n.control.KeepReportingBlackouts(ctx, n.blackoutReports) })
 	}
 
@@ -239,21 +239,6 @@ func (n *node) reconfigure(cluster *config.Cluster) {
 	n.media.SetLoad(next.rate(), next.longestSlot())
 	n.mesh.Dial(next.dialed())
 	n.fitCores()
-}
-
-func (n *node) receive(from string, envelope []byte) {
-	l := n.voter.current()
-	opened, err := store.OpenEnvelope(from, envelope)
-	for more := true; more && err == nil; {
-		err = l.do(func(core *store.Store, now timeline.Instant) (err error) {
-			more, err = core.Hear(opened, now)
-			l.flush(now)
-			return err
-		})
-	}
-	if err != nil && !errors.Is(err, errVotesLog) {
-		n.complaints.Add("refused a message", "from", from, "error", err)
-	}
 }
 
 func stateDir(data string) string { return filepath.Join(data, "state") }

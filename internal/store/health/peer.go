@@ -50,6 +50,7 @@ type Peer struct {
 	clock      *Clock
 	standing   Standing // at the last Review
 	pace       pace
+	holdup     holdup
 	onWire     time.Duration // the last round trip, less its wait at the peer
 	trips      period
 	link       gauge

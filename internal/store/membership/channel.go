@@ -11,6 +11,7 @@
 //	first_voters     how a chain begins
 //	voter_sets       how stores tell each other what is decided
 //	reconfiguration  when to decide a successor; ladder and end are its two special cases
+//	slow_member      how that is hastened when the member to be replaced is slow
 //	memberships      the store's role in each slot
 //	answers          what encoders and packagers are told
 //	standoff         when only an operator's recovery can help; abstention is what follows one
@@ -95,7 +96,9 @@ type Channel struct {
 	earlier       earlier
 	reminded      reminder
 	promisedAt    time.Duration // running time
+	changedIn     timeline.Slot // the one that was being made when the store last learned of a voter set
 	promisedIn    uint64        // the write that has the promise
+	ally          *health.Peer  // the sender of the last proposal, if the two agreed on a new member
 	joiners       [outcome.Sites]joiner
 	standoffUntil time.Duration // a peer waits for a membership, as it does itself
 	refusedSince  time.Duration // running time; see noteRefusal

@@ -85,7 +85,7 @@ func (ch *Channel) outlastsBallot() bool {
 	}
 	b := ch.reconfiguration.Promised
 	staysLeader := b.Leader() == ch.Site && b.Round() > 1
-	return ch.reconfiguration.Sealed() && !staysLeader && ch.Clock.RanSince(ch.promisedAt) >= ch.ballotTime()
+	return ch.reconfiguration.Sealed() && !staysLeader && !ch.isOnlySlow() && ch.Clock.RanSince(ch.promisedAt) >= ch.ballotTime()
 }
 
 func (ch *Channel) notePromise() {
@@ -117,6 +117,9 @@ func (ch *Channel) wish() (w voterset.Wish) {
 		if tenure.From == ch.Cfg.AssignedAtOnce(outcome.Site(site)) {
 			w.Sites[site].From = ahead // the source may be well short of the plan's time
 		}
+		if mine := &ch.reconfiguration; mine.Sealed() && ch.slowMemberAt(outcome.Site(site)) != nil {
+			w.Sites[site].From = min(w.Sites[site].From, mine.Seal) // it has backlog enough
+		}
 		if ch.asks(j) {
 			w.Sites[site].Joiner = j.Member
 		}
@@ -144,13 +147,18 @@ func (ch *Channel) tellProposal() {
 	}
 	last := ch.voterSets.Last()
 	wish := ch.wish()
+	if !ch.reconfiguration.Sealed() && !wish.Urges() {
+		return
+	}
 	for _, p := range ch.peersOn(last) {
-		if way := ch.wayTo(p); way != nil && (ch.reconfiguration.Sealed() || wish.Urges()) {
-			m := &wire.Proposal{VoterSet: last.Number, Record: ch.reconfiguration, Wish: wish, Blackouts: ch.Blackouts}
-			if way != p {
-				m.For = p.ID
-			}
-			ch.Tell(way, m)
+		m := wire.Proposal{VoterSet: last.Number, Record: ch.reconfiguration, Wish: wish, Blackouts: ch.Blackouts}
+		way := ch.wayTo(p)
+		if p.Live() || p.IsHeard() || p == ch.ally {
+			ch.Tell(p, &m)
+		}
+		if way != nil && way != p {
+			m.For = p.ID
+			ch.Tell(way, &m)
 		}
 	}
 }
@@ -211,6 +219,9 @@ func (ch *Channel) hearProposal(sender *health.Peer, m *wire.Proposal) {
 		ch.Tell(p, &wire.Proposal{VoterSet: last.Number, Record: *mine, Wish: wish, Blackouts: ch.Blackouts})
 	}
 	wished, changes := last.Agree(&wish, &m.Wish)
+	if ch.ally = nil; changes && !wished.IsEnd() && wished.Members != last.Members {
+		ch.ally = p
+	}
 	if mine.Follow(m.Record, ch.ownReach()); mine.Promised != before.Promised {
 		ch.notePromise()
 	} else if changes && !mine.Sealed() {

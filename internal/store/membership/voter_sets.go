@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/protocol/voterset"
@@ -75,10 +76,16 @@ func (ch *Channel) learnVoterSets(news ...voterset.Set) {
 		ch.learnEnd(last.From)
 	}
 	ch.Aim()
-	ch.pending.Save = true
+	ch.pending.Save, ch.changedIn = true, ch.Slot()
 	for _, p := range ch.concerned() {
 		ch.tellVoterSets(p)
 	}
+}
+
+// HasSettledBy reports whether slot n began so long after the last change of voters that it cannot be late for that.
+// A new member waits out leases, and has the slots to catch up on that the change held up.
+func (ch *Channel) HasSettledBy(n timeline.Slot) bool {
+	return ch.changedIn == 0 || n >= ch.changedIn+ch.Cfg.Slots(outcome.PauseSlots)
 }
 
 func (ch *Channel) addVoterSet(b voterset.Set) {
@@ -90,7 +97,7 @@ func (ch *Channel) addVoterSet(b voterset.Set) {
 	}
 	ch.voterSets = ch.voterSets.With(b)
 	ch.reconfiguration, ch.joiners, ch.ending.joining = voterset.Record{}, [outcome.Sites]joiner{}, 0
-	ch.ladder.heard = voterset.LadderTurn{}
+	ch.ladder.heard, ch.ally = voterset.LadderTurn{}, nil
 	ch.Unhear(b.From, config.Forever, outcome.AllSites) // what peers said there, they said on another voter set
 }
 

@@ -78,3 +78,6 @@ const (
 
 // Comparisons is how many in a row must show that a route has become slow, or quick again, since pictures may then change.
 const Comparisons = 3
+
+// HoldupShare is how many of the channels that need a lagging peer must be late for it to be named. A few may be for their input.
+const HoldupShare = 0.1

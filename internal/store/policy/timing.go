@@ -29,6 +29,9 @@ const (
 	MaxBacklogTime = 2500 * time.Millisecond
 	// BehindMemory is how long a wait counts towards how far a store is behind. It spans the lull between two slots' ends.
 	BehindMemory = 2500 * time.Millisecond
+	// A peer lags once it is Lagging behind. It holds this store up if slots that need it are undecided LateSlot after their end, for HoldupLasts.
+	// Stores look for that every HoldupEvery.
+	Lagging, LateSlot, HoldupLasts, HoldupEvery = 300 * time.Millisecond, time.Second, 300 * time.Millisecond, 100 * time.Millisecond
 	// TimersBurst is how much more than their share the timers of a store with a backlog may take at once, as after a pause.
 	TimersBurst = 400 * time.Millisecond
 	// PutOff is how long after another site's offer a store still has its own encoder hold a slot back.
