@@ -133,12 +133,11 @@ func (t *Track) pump(now time.Duration) {
 	for _, r := range t.routes {
 		t.sendInit(r, now)
 	}
-	for _, p := range slices.Backward(t.parcels) {
-		if p.upload == nil && !t.isRetry(p) && !t.join(p) {
-			t.start(p, false)
-		}
-		if p.upload != nil {
-			t.proceed(p)
+	for i, p := range slices.Backward(t.parcels) {
+		t.send(p)
+		if t.isStranded(p) {
+			t.parcels[i] = &parcel{Segment: p.Segment, slot: p.slot, keptUntil: p.keptUntil, spooled: p.spooled, broken: true}
+			t.send(t.parcels[i])
 		}
 	}
 	t.sendUrgent(now)
@@ -151,10 +150,31 @@ func (t *Track) pump(now time.Duration) {
 	}
 }
 
+// send begins a parcel's first try if that is due, and goes on with any upload of it.
+func (t *Track) send(p *parcel) {
+	if p.upload == nil && !t.isRetry(p) && !t.join(p) {
+		t.start(p, false)
+	}
+	if p.upload != nil {
+		t.proceed(p)
+	}
+}
+
+// isStranded reports whether a complete segment waits for the answer of a store whose slot has since gone to another.
+// A store that is left for being slow may not answer before the slot is given up, so the segment goes to the other too.
+func (t *Track) isStranded(p *parcel) bool {
+	u := p.upload
+	if len(t.routes) < 2 || u == nil || !u.last.Last || u.class == late || p.State != Complete || p.isFromSpool() {
+		return false
+	}
+	r := t.routeAt(p.slot)
+	return r != nil && r.store != u.route.store
+}
+
 // isSettled reports whether the track waits only for its maker, or for answers to uploads that are whole.
 func (t *Track) isSettled() bool {
 	waits := func(p *parcel) bool {
-		return p.Body != nil && (p.upload == nil || p.State != Growing && !p.upload.last.Last)
+		return p.Body != nil && (p.upload == nil || p.State != Growing && !p.upload.last.Last || t.isStranded(p))
 	}
 	lacksInit := func(r *route) bool { return !r.hasInit && !r.over() }
 	return !t.spooled.inUse && len(t.late.parcels) == 0 && !slices.ContainsFunc(t.parcels, waits) && !slices.ContainsFunc(t.routes, lacksInit)

@@ -154,3 +154,26 @@ func TestTheBacklogOfADeadStoreGoesToItsSuccessor(t *testing.T) {
 		r.expect(t, 4, 20, "new")
 	}
 }
+
+func TestASegmentThatTheOldStoreHasNotAnsweredGoesToTheNewOneAtOnce(t *testing.T) {
+	r := newMoveRig(8, map[string]wire.Voters{"old": unmoved, "new": unmoved})
+	r.makeUntil(11)
+	answering, sent := r.uploader.Send, map[timeline.Slot]int{}
+	var unanswered []*Upload
+	r.uploader.Send = func(p Part) {
+		if p.Store == "old" && !p.Init {
+			unanswered = append(unanswered, p.Upload)
+		} else if answering(p); !p.Init {
+			sent[p.Slot]++
+		}
+	}
+	r.makeUntil(13)
+	r.running["new"] = wire.Voters{Number: 1, Stores: moveAt(12)}
+	r.makeUntil(14)
+	for _, u := range unanswered {
+		r.uploader.Answered(u, http.StatusOK, "", r.now)
+	}
+	if r.makeUntil(15); len(unanswered) != 2 || sent[11] != 0 || sent[12] != 1 {
+		t.Errorf("the old store was sent %d, and the new one %v", len(unanswered), sent)
+	}
+}
