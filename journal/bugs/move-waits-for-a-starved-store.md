@@ -6,6 +6,7 @@
 
 **Cause,** from the code. The next voter set needs two of the old three. With a site away, one is the starved store, where those messages wait behind its backlog.
 
-**Not tried.** A way past the backlog for them, and for `/status`.
+**Fixed in part.** Those messages [now go ahead of the backlog](../moving-off-lagging-stores.md), and the move asks for no `/status`. In that drill, the new voters were decided 1.5 to 4.3 s after the commit.
+The store still has two writes to make, and at 12 times the work that it can do, each takes it 8 s in the simulator.
 
 **Test.** `TestAMoveOffAStarvedStoreTakesEffectWhileASiteIsAway` is marked.

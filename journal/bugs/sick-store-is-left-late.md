@@ -2,8 +2,10 @@
 
 **Found by** the simulator. The test then gave those disks 45 and 60 s, where the manual says 30.
 
-**How it shows.** With syncs of up to 4 s, 2 seeds of 16 are not mended in 30 s. With syncs of up to 1 s, 8 of 300 were not. No gap is listed.
+**How it shows.** With syncs of up to 1 s, 8 of 300 seeds were not mended in 30 s, and 1 of 16 still is not. No gap is listed.
 
-**Cause.** Half the writes of the quicker disk are in time, so it is found sick late. With a site away, the move off the slower one needs several of its own writes.
+**Cause.** Half the writes of that disk are in time, so it is found sick late.
 
-**Test.** `TestASlowOrSickStoreIsLeftWithNoGapWhileASiteIsAway` runs both at 30 s under the mark, and at the longer times with none.
+**Fixed in part.** With syncs of up to 4 s, 2 seeds of 16 took too long as well, since the move needs several of that disk's writes. It [now begins sooner, and its ballot is not outbid](../moving-off-lagging-stores.md). None of 128 seeds took 30 s.
+
+**Test.** `TestASlowOrSickStoreIsLeftWithNoGapWhileASiteIsAway` runs the quicker disk at 30 s under the mark, and at 60 s with none.

@@ -46,11 +46,10 @@ func TestASlowOrSickStoreIsLeftWithNoGapWhileASiteIsAway(t *testing.T) {
 		isOpenBug           bool
 	}{
 		{0, 2 * votersWithin, *mendingSeeds / 8, false},
-		{time.Second, 2 * votersWithin, *mendingSeeds / 16, true}, // half of its writes are quick enough, so it takes longer to be found sick
+		{time.Second, 2 * votersWithin, *mendingSeeds / 2, true}, // half of its writes are quick enough, so it takes longer to be found sick
 		{time.Second, 4 * votersWithin, *mendingSeeds / 16, false},
 		{2 * time.Second, 2 * votersWithin, *mendingSeeds / 8, false},
-		{4 * time.Second, 2 * votersWithin, *mendingSeeds / 2, true}, // the move itself needs a few of its writes
-		{4 * time.Second, 3 * votersWithin, *mendingSeeds / 2, false},
+		{4 * time.Second, 2 * votersWithin, *mendingSeeds / 2, false},
 	} {
 		for seed := *first; seed < *first+max(c.seeds, 1); seed++ {
 			t.Run(fmt.Sprint(c.longestSync, "/", c.within, "/", seed), func(t *testing.T) {
