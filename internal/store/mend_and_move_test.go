@@ -134,3 +134,22 @@ func TestAStoreThatReplacesOneWhichDiedAtKickOffTakesUploadsFromBeforeIt(t *test
 		t.Errorf("it keeps the upload: %t; it says %v", keep, err)
 	}
 }
+
+// a2 is admitted ahead of its first slot, and a mend then leaves it none. With c away, the next voter set needs its vote.
+func TestAStoreThatWasAdmittedForNoSlotHelpsToReplaceItself(t *testing.T) {
+	r := withSpares(t)
+	voters := r.hosts[1].channels[r.ch.ID()].voters
+	r.hosts = slices.Delete(r.hosts, 2, 3)
+	r.assignStore(config.Assignment{From: r.ch.Start(110), Store: "a2"})
+	for voters.VoterSets().Last().Members[0].Store != config.NameID("a2") && r.ch.SlotAt(r.now.Wall) < 109 {
+		r.feed(time.Second)
+	}
+	if last := voters.VoterSets().Last(); last.From != 110 {
+		t.Fatalf("a2 has not been admitted ahead: %+v", last)
+	}
+	r.assignStore(config.Assignment{From: r.now.Wall, Store: "a3", AtOnce: true})
+	r.feed(30 * time.Second)
+	if last := voters.VoterSets().Last(); last.Members[0].Store != config.NameID("a3") {
+		t.Errorf("30 s after the mend, the voters are still %+v", last)
+	}
+}

@@ -13,7 +13,7 @@ type Share struct {
 	// Channels, for a store, are those of its group, since it may hold or be sent slots of any of them.
 	// For a packager, they are those of which it is an owner.
 	Channels []*Channel
-	// Stores, for a store, are those of its group, with itself; those that vote on a channel with it; and at its own site,
+	// Stores, for a store, are those of its group, with itself; those that may share a voter set with it; and at its own site,
 	// those of every group that its channels touch, to which it may pass uploads on. For a packager, they are the voters of its channels.
 	Stores []Store
 	// Packagers, for a store, are the owners of the channels that it votes on. Any other may link to it too.
@@ -55,10 +55,12 @@ func (c *Cluster) storeShare(s *Store) *Share {
 		for _, name := range ch.Groups() {
 			groups[name] = true
 		}
-		if voters := c.Voters(ch); slices.Contains(voters, s.Name) {
-			for _, name := range voters {
+		if members := c.possibleMembers(ch); slices.Contains(members, s.Name) {
+			for _, name := range members {
 				fellows[name] = true
 			}
+		}
+		if slices.Contains(c.Voters(ch), s.Name) {
 			for _, region := range c.Regions {
 				for _, name := range c.Owners(region.Name, ch) {
 					owners[name] = true
@@ -81,6 +83,26 @@ func (c *Cluster) storeShare(s *Store) *Share {
 		}
 	}
 	return share
+}
+
+// possibleMembers is Voters, and the stores that a later assignment or a sooner end has left with no slot. A store is admitted
+// ahead of its first slot, so one of those may be on the last voter set, and with a site away the next one needs its vote.
+func (c *Cluster) possibleMembers(ch *Channel) []string {
+	names := c.Voters(ch)
+	if len(ch.Moves)+len(ch.Assigned.Stores) == 0 {
+		return names // any others are of the same group
+	}
+	for _, a := range ch.Assigned.Stores {
+		names = append(names, a.Store)
+	}
+	home := *ch
+	home.Assigned, home.End = Assignments{}, Forever
+	for site := range outcome.Site(outcome.Sites) {
+		for _, t := range c.tenures(site, &home) {
+			names = append(names, t.Store)
+		}
+	}
+	return names
 }
 
 func (c *Cluster) packagerShare(p *Packager) *Share {
