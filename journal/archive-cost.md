@@ -1,7 +1,7 @@
 # What archiving costs with buckets
 
-At full size archiving was 31% of the packagers' time, and sending copies 14% of the stores'. The aim was half. **It was missed.** A small channel's span costs a packager about 0.7 of what it did,
-a real-size one 0.85 to 1, and a store's reads 0.6. All figures are from a machine whose cores were shared, in alternate runs, unless they say otherwise.
+At full size archiving was 31% of the packagers' time, and sending copies 14% of the stores'. The aim was half. **It was missed.** In benchmarks a small channel's span costs a packager about 0.7 of what it did,
+a real-size one 0.85 to 1, and a store's reads of its disk 0.6. One run of a cluster showed less. All figures are from a machine whose cores were shared, in alternate runs, unless they say otherwise.
 
 ## Where the time went
 
@@ -52,6 +52,19 @@ Reading the disk was the surprise. The log bypasses the cache as it is written, 
 | Bypassing the cache: 12 KiB; 72 KiB; 1 MiB | 4.3; 1.0; 0.13 | The same |
 
 Prefetching may read what nobody then wants. It is kept to the newest 8 GiB and to once for each MiB, so at worst it reads what is written.
+
+## On the mix
+
+This is 250 channels of the mix on eight cores, at the default span, with buckets, for the minute in which one span is written. It is one run of each, an hour apart, and the second has other changes to packagers too.
+The encoders and the source did the same work in both, and took 16% longer in the second. Stores' data was in memory, where prefetching gains nothing. Neither run had a bad slot.
+
+| | Before | After |
+|---|---|---|
+| Archiving and fetching in two packagers' profiles, s: without TLS; with it | 18.9; 18.5 | 18.1; 17.5 |
+| Serving runs in three stores', s | 10.3 | 12.2 |
+| A packager's writes a second | 1,110 to 1,680 | 440 to 500 |
+
+So packagers gained 5% as measured, or 18% against the encoders, and stores nothing. In the second run, a second's median and p99 of lag were typically 174 and 230 ms while spans were being written, and 167 and 215 while none was.
 
 ## Keeping off a store that is behind
 
