@@ -62,6 +62,7 @@ type Packager struct {
 	now     timeline.Instant
 
 	recentRows wire.RecentRows
+	behind     map[string]time.Duration // by the name of each store whose last word was that it is
 
 	wasHalted func(*config.Channel) bool
 	claimed   *wire.Claimed // nil until it has looked at its archive
@@ -207,6 +208,7 @@ func (p *Packager) Receive(from string, envelope []byte, now timeline.Instant) e
 	if !p.hearHeader(s, header) {
 		return nil
 	}
+	p.noteBehind(s, header.Behind)
 	for _, item := range items {
 		if ch := p.channels[item.ID]; ch != nil && item.Fingerprint == ch.topic.Fingerprint {
 			ch.hear(s, item.Message)

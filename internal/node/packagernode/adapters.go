@@ -161,16 +161,24 @@ func (n forReader) IsPending(ref segments.Ref) (pending bool) {
 }
 
 func (n forReader) Holders(ref segments.Ref, choice outcome.Choice) []segments.Holder {
-	var names, unheard []string
-	var overloaded bool
+	var (
+		names, unheard []string
+		behind         []time.Duration // for each of the names
+		overloaded     bool
+	)
 	n.follower.do(func(core *packager.Packager, now timeline.Instant) {
 		names = core.Holders(ref.Channel, ref.Slot, choice, now)
 		unheard = slices.DeleteFunc(slices.Clone(names), core.Hears)
 		overloaded = core.HoldersOverloaded(names, choice)
+		behind = make([]time.Duration, len(names))
+		for i, name := range names {
+			behind[i] = core.Behind(name)
+		}
 	})
 	stores := n.holders.named(names)
 	for i := range stores {
 		stores[i].Unheard = slices.Contains(unheard, stores[i].Name)
+		stores[i].Behind = behind[slices.Index(names, stores[i].Name)]
 		stores[i].Overloaded = overloaded
 	}
 	return stores
@@ -235,6 +243,11 @@ func (n forArchive) Segments(ctx context.Context, run []segments.Decided, scratc
 func (n forArchive) mustYield(ch *config.Channel) (yields bool) {
 	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { yields = core.ArchiveMustYield(ch) })
 	return yields
+}
+
+func (n forArchive) holdersBehind(ch *config.Channel, slot timeline.Slot) (areBehind bool) {
+	n.follower.do(func(core *packager.Packager, _ timeline.Instant) { areBehind = core.HoldersBehind(ch, slot) })
+	return areBehind
 }
 
 func (n forArchive) Stored(ch *config.Channel) (slots span.Set[timeline.Slot]) {

@@ -201,6 +201,7 @@ func (n *node) assemble(ctx context.Context, witnesses []byte, publicMetrics boo
 		return err
 	}
 	n.archive.MustYield = forArchive{n}.mustYield
+	n.archive.HoldersBehind = forArchive{n}.holdersBehind
 	n.metrics = newMetrics(n)
 	options := origin.Options{Cluster: cluster, Core: forOrigin{n}, Reader: n.reader, Confirmed: n.config.Confirmed, Now: timeline.Now}
 	options.Takedowns, options.Held, options.Deleted = n.config.Takedowns, n.archive.Held, n.archive.Deleted
