@@ -253,6 +253,8 @@ func notHeld(ref store.Ref) error {
 
 // lookUp fills in where the copies lie.
 func (n *node) lookUp(copies []found) (err error) {
+	n.lookingUp.Lock()
+	defer n.lookingUp.Unlock()
 	n.voter.current().read(func(core *store.Store, _ timeline.Instant) {
 		for i, c := range copies {
 			var held bool

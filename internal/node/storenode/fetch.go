@@ -29,7 +29,6 @@ func (l *incarnation) fetchAside(f store.Fetch, joined *download) {
 
 // fetch makes a peer's copy durable here, and tells the core how it went.
 func (l *incarnation) fetch(f store.Fetch, d *download) {
-	defer func() { d.close() }()
 	class, p, silence := rank(f)
 	ctx, cancel := context.WithTimeout(l.ctx, policy.FetchSpan*silence)
 	defer cancel()
@@ -50,13 +49,14 @@ func (l *incarnation) fetch(f store.Fetch, d *download) {
 		l.node.complaints.Add("a fetch failed", "from", f.From, "channel", f.Channel.Name, "slot", f.Slot, "error", err)
 	}
 	_, isOwn := errors.AsType[ownFault](err)
-	l.tell(func(core *store.Store, now timeline.Instant) {
+	l.post(news{done: d.close, tell: func(core *store.Store, now timeline.Instant) (more bool) {
 		if err != nil {
 			core.FetchFailed(f, !isOwn, now)
 		} else {
 			core.Fetched(f, at, now)
 		}
-	})
+		return false
+	}})
 }
 
 // rank returns a fetch's place on the link and at the peer's disk, and how long the peer may be silent.

@@ -1,119 +1,118 @@
 package storenode
 
-// A store that is short of time waits long for each turn at its lock, and a link that needed one for each envelope would fall ever further
-// behind. So would the proposals that move its channels away. Its links are therefore read on into inboxes, where those go first.
-
 import (
-	"errors"
 	"sync"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
 )
 
-// maxUnheard is how many bytes of one peer's envelopes may wait before its link does.
-const maxUnheard = 1 << 20
+// Once the core's lock has a long queue, it goes to each waiter in turn for one call. An upload takes five calls and a link one for each
+// envelope, so beside hundreds of fetches that have ended, neither would get anywhere. So envelopes and the ends of fetches do not queue
+// for the lock. They wait in an inbox, which takes one place in that queue, and all that a turn takes from it shares a flush.
+// The later a store is, the less each then costs. When nothing waits, whoever brings news tells it at once.
 
-// inboxes has the envelopes that have been read and not yet heard. A peer has an entry only while a goroutine hears its own.
-type inboxes struct {
-	mu      sync.Mutex
-	emptied sync.Cond
-	byPeer  map[string]*inbox
-	hearing sync.WaitGroup
+// maxUnheard is how many envelopes may wait before links are read no further. The core bounds the fetches.
+const maxUnheard = 256
+
+// news is something to tell the core.
+type news struct {
+	tell func(core *store.Store, now timeline.Instant) (more bool)
+	done func() // follows, outside the lock, even if the incarnation is over
 }
 
+// inbox is an incarnation's news, oldest first.
 type inbox struct {
-	envelopes []*store.Envelope
-	bytes     int
+	mu      sync.Mutex
+	waiting []news
+	telling bool // a goroutine will take them
 }
 
+// add reports whether the caller must take them.
+func (in *inbox) add(n news) (mustTell bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	mustTell, in.telling, in.waiting = !in.telling, true, append(in.waiting, n)
+	return mustTell
+}
+
+// peek returns what waits. It is for the goroutine that is telling.
+func (in *inbox) peek() []news {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.waiting
+}
+
+// drop removes the first few, and reports whether the caller must take more.
+func (in *inbox) drop(told int) (more bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	left := copy(in.waiting, in.waiting[told:])
+	clear(in.waiting[left:])
+	in.waiting, in.telling = in.waiting[:left], left > 0
+	return in.telling
+}
+
+// receive takes an envelope from a link.
 func (n *node) receive(from string, sealed []byte) {
-	e, err := store.OpenEnvelope(from, sealed)
-	if err != nil {
-		n.complaints.Add("refused a message", "from", from, "error", err)
-		return
-	}
-	queued, isFirst := n.inboxes.add(from, e, n.voter.overworked.Load())
-	if isFirst {
-		n.inboxes.hearing.Go(func() { n.hearAll(from, nil, n.inboxes.take) })
-	} else if !queued {
-		n.hearAll(from, []*store.Envelope{e}, nil)
-	}
-}
-
-// hearAll hears a peer's envelopes in turns, and those that take adds before each, until none is left.
-func (n *node) hearAll(from string, unheard []*store.Envelope, take func(from string, after []*store.Envelope) []*store.Envelope) {
-	for {
-		known := len(unheard)
-		if take != nil {
-			unheard = take(from, unheard)
-		}
-		if len(unheard) == 0 {
-			return
-		}
-		l := n.voter.current()
-		err := l.do(func(core *store.Store, now timeline.Instant) (err error) {
-			for _, e := range unheard[known:] {
-				core.HearAhead(e, now)
-			}
-			unheard, err = l.hearForATurn(unheard, now)
-			l.flush(now)
-			return err
-		})
-		if errors.Is(err, errVotesLog) {
-			unheard = nil
-		} else if err != nil {
+	envelope, err := store.OpenEnvelope(from, sealed)
+	complain := func() {
+		if err != nil {
 			n.complaints.Add("refused a message", "from", from, "error", err)
 		}
 	}
+	if err != nil {
+		complain()
+		return
+	}
+	n.voter.unheard <- struct{}{}
+	n.voter.current().post(news{
+		tell: func(core *store.Store, now timeline.Instant) (more bool) {
+			more, err = core.Hear(envelope, now)
+			return more
+		},
+		done: func() {
+			<-n.voter.unheard
+			complain()
+		},
+	})
 }
 
-// hearForATurn returns the envelopes that are left.
-func (l *incarnation) hearForATurn(unheard []*store.Envelope, now timeline.Instant) ([]*store.Envelope, error) {
-	for {
-		more, err := l.core.Hear(unheard[0], now)
-		if !more {
-			unheard[0], unheard = nil, unheard[1:]
+// post has the core told some news, after all that was posted before. It takes one turn of the lock at most.
+func (l *incarnation) post(n news) {
+	if l.inbox.add(n) && l.tellInbox() {
+		go l.emptyInbox()
+	}
+}
+
+func (l *incarnation) emptyInbox() {
+	for more := true; more; {
+		l.mu.makeWay()
+		more = l.tellInbox()
+	}
+}
+
+// tellInbox takes one turn, and reports whether it has left any news.
+func (l *incarnation) tellInbox() (more bool) {
+	var told []news
+	l.read(func(core *store.Store, now timeline.Instant) {
+		waiting := l.inbox.peek()
+		if l.ctx.Err() != nil {
+			told = waiting
+			return
 		}
-		if more || err != nil || len(unheard) == 0 || l.mu.turnIsOver() {
-			return unheard, err
+		for _, n := range waiting {
+			if n.tell(core, now) {
+				break
+			}
+			if told = waiting[:len(told)+1]; l.mu.turnIsOver() {
+				break
+			}
 		}
+		l.flush(now)
+	})
+	for _, n := range told {
+		n.done()
 	}
+	return l.inbox.drop(len(told))
 }
-
-// add queues an envelope if others of its peer wait, or if the store is overworked. It waits for room.
-func (b *inboxes) add(from string, e *store.Envelope, overworked bool) (queued, isFirst bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for b.byPeer[from] != nil && b.byPeer[from].bytes >= maxUnheard {
-		b.emptied.Wait()
-	}
-	in := b.byPeer[from]
-	if in == nil && !overworked {
-		return false, false
-	}
-	if isFirst = in == nil; isFirst {
-		in = new(inbox)
-		b.byPeer[from] = in
-	}
-	in.envelopes, in.bytes = append(in.envelopes, e), in.bytes+e.Size()
-	return true, isFirst
-}
-
-// take appends a peer's new envelopes to those that its goroutine has left. If that makes none, the goroutine must end.
-func (b *inboxes) take(from string, left []*store.Envelope) []*store.Envelope {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	defer b.emptied.Broadcast()
-	in := b.byPeer[from]
-	left, in.envelopes, in.bytes = append(left, in.envelopes...), nil, 0
-	for _, e := range left {
-		in.bytes += e.Size()
-	}
-	if len(left) == 0 {
-		delete(b.byPeer, from)
-	}
-	return left
-}
-
-func (b *inboxes) open() { b.emptied.L, b.byPeer = &b.mu, map[string]*inbox{} }

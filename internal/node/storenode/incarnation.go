@@ -30,6 +30,8 @@ type incarnation struct {
 
 	writable  context.Context // ends with ctx, or before it when a write fails
 	endWrites context.CancelCauseFunc
+
+	inbox inbox
 }
 
 // do calls the core, unless its incarnation is over.

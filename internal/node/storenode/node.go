@@ -72,7 +72,6 @@ type node struct {
 	mesh           *link.Mesh
 	media          *medialog.Log
 	voter          *voter
-	inboxes        inboxes
 	reads          *reads
 	reserves       reserves
 	ticks          ticks
@@ -83,6 +82,7 @@ type node struct {
 	rehearsals     [outcome.Sites]flight.Rounds[[]Rehearsed] // by the site that they do without
 
 	fetches    sync.WaitGroup
+	lookingUp  sync.Mutex   // so that a crowd of reads takes one place in the queue for the core's lock
 	fetched    atomic.Int64 // bytes
 	arrived    sync.Map     // see arrivedFrom
 	complaints *monitor.Complaints
@@ -151,8 +151,6 @@ func (o Options) run(ctx context.Context, cfg *config.Live, name string, log *sl
 	defer n.media.Close()
 	n.trunks = trunk.NewPool(n.creds)
 	defer n.trunks.Close()
-	n.inboxes.open()
-	defer n.inboxes.hearing.Wait()
 	n.mesh = link.New(n.creds, name, n.receive, log)
 	defer n.mesh.Close()
 	n.metrics = newMetrics(n)

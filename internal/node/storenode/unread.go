@@ -133,6 +133,8 @@ func (s *uploadStream) settleUnread() (more bool) {
 	if len(s.unneeded.ended) == 0 {
 		return false // as in a stream that is closed
 	}
+	s.voter.mu.streams.Add(1)
+	defer s.voter.mu.streams.Add(-1)
 	var dropped, needed []*streamed
 	s.unneeded.asked = store.Ref{}
 	err := s.voter.current().do(func(core *store.Store, now timeline.Instant) error {

@@ -52,6 +52,8 @@ func (s *uploadStream) keepSaving() {
 // saveSettled gives the core the copies whose sync has ended, of a batch and of those that are in line behind it.
 // It returns the uploads of the batches that it has finished, and leaves the rest of the next in b.
 func (s *uploadStream) saveSettled(b *uploadBatch) (ended []*streamed) {
+	s.voter.mu.streams.Add(1)
+	defer s.voter.mu.streams.Add(-1)
 	for inLine := len(s.toSave); ; inLine-- {
 		for ; len(b.sealed) > 0; b.sealed = b.sealed[1:] {
 			c := b.sealed[0]

@@ -123,6 +123,8 @@ func (s *uploadStream) close(cause error) {
 func (s *uploadStream) take(f uploads.Frame) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.voter.mu.streams.Add(1)
+	defer s.voter.mu.streams.Add(-1)
 	putOff := s.putOff(f)
 	if putOff {
 		return nil

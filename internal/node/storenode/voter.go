@@ -30,7 +30,8 @@ type voter struct {
 	folder    disk.Folder
 	restored  bool // until a write has recorded it
 	unflushed chan struct{}
-	batches   atomic.Int32 // that are under way; see inOneFlush
+	unheard   chan struct{} // one for each envelope in an inbox
+	batches   atomic.Int32  // that are under way; see inOneFlush
 
 	mu          timedMutex // around every call of a core, and every change of the lineup
 	incarnation atomic.Pointer[incarnation]
@@ -43,7 +44,7 @@ type voter struct {
 }
 
 func newVoter(n *node, folder disk.Folder, restored bool) *voter {
-	v := &voter{node: n, folder: folder, restored: restored, unflushed: make(chan struct{}, 1)}
+	v := &voter{node: n, folder: folder, restored: restored, unflushed: make(chan struct{}, 1), unheard: make(chan struct{}, maxUnheard)}
 	v.mu.observe = func(held time.Duration) { n.metrics.turns.Observe(held.Seconds()) }
 	return v
 }
@@ -179,6 +180,7 @@ func (v *voter) tick(saturated time.Duration) {
 		return nil
 	})
 	for more && err == nil {
+		l.mu.makeWay()
 		err = l.do(func(core *store.Store, now timeline.Instant) error {
 			more = core.TickOn(now)
 			core.Ticked(timeline.Now())
