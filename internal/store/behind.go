@@ -30,21 +30,18 @@ func (ch *channel) noteOwedCopies(st *ProgressReport) {
 	}
 	ended := ch.SlotAt(st.Now)
 	for i, pending := range st.Pending[:min(len(st.Pending), len(ch.tracks))] {
-		if len(pending) == 0 || pending[0].From >= ended {
+		if len(pending) == 0 || pending[0].From >= ended || ch.tracks[i].IsText() {
 			continue
 		}
 		if n, owed := ch.tracks[i].oldestOwed(pending, ended); owed {
 			ch.Clock.NoteWait(st.Now - ch.Cfg.Segment.Times(n+1))
-			return
 		}
+		return // a channel's tracks come together, so one speaks for all
 	}
 }
 
 // oldestOwed returns the first of some pending slots, below end, for which live waits until this site has taken its own copy.
 func (t *track) oldestOwed(pending []Slots, end timeline.Slot) (n timeline.Slot, owed bool) {
-	if t.IsText() {
-		return 0, false
-	}
 	live := t.ch.LiveFrom()
 	for _, run := range pending {
 		for n := max(run.From, live); n < min(run.To, end); n++ {

@@ -45,6 +45,8 @@ type host struct {
 	unfed    bool // its encoder says what it owes, and sends nothing
 	hung     bool // writes do not end
 	outdated bool // it stands for a release that has no version gate; see gate_test.go
+
+	behindBy time.Duration // how long it finds at each tick that some work has waited
 }
 
 var initSegment = []byte("moov")
@@ -132,6 +134,7 @@ func (r *trio) run(d time.Duration) {
 	for end := r.now.Mono + d; r.now.Mono < end; {
 		r.now = timeline.Instant{Mono: r.now.Mono + TickEvery, Wall: r.now.Wall.Add(TickEvery)}
 		for _, h := range r.hosts {
+			h.clock.NoteWait(h.behindBy)
 			h.Tick(r.now)
 		}
 		for ; len(r.queue) > 0; r.queue = r.queue[1:] {

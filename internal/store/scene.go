@@ -15,7 +15,7 @@ func (t *track) beginScene(sp *slots.Span, scene *policy.Scene) {
 	now, late, leasedFor := ch.Clock.Running(), ch.Late(last), ch.leases.LeasedFor(last)
 	scene.Now, scene.Due, scene.Segment, scene.RepairAfter = now, now+policy.IdleRecheck, ch.Segment, ch.Cluster.RepairAfter
 	scene.Number, scene.Late, scene.Overdue = sp.From, ch.Late(sp.From), late >= ch.Deadline()
-	scene.Held, scene.Leased = t.Usable(sp), leasedFor > 0
+	scene.Held, scene.Leased, scene.Slack = t.Usable(sp), leasedFor > 0, ch.Slack(sp.From)
 	for _, in := range [...]time.Duration{leasedFor, ch.supply.ShortFrom() - late, ch.Deadline() - late} {
 		if in > 0 {
 			scene.Due = min(scene.Due, now+in)

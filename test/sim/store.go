@@ -203,9 +203,9 @@ func (s *storeNode) workAside(w store.Write, took time.Duration) {
 // Fetch implements store.Env.
 func (s *storeNode) Fetch(f store.Fetch) {
 	s.asked++
-	patience := time.Second
+	patience := time.Second + f.Slack
 	if f.Background {
-		patience *= 5
+		patience = 5 * time.Second
 	}
 	s.tracef("%s fetches %s %d/%d from %s", s.name, f.Channel.Name, f.Track, f.Slot, f.From)
 	fail := func(in time.Duration, peersFault bool) {

@@ -67,9 +67,9 @@ func rank(f store.Fetch) (trunk.Class, priority, time.Duration) {
 	case f.Background:
 		return trunk.Background, wire.Single, policy.BackgroundSilence
 	case f.Bulk:
-		return trunk.CatchUp, wire.Live, policy.LiveSilence
+		return trunk.CatchUp, wire.Live, policy.LiveSilence + f.Slack
 	}
-	return trunk.Live, wire.Live, policy.LiveSilence
+	return trunk.Live, wire.Live, policy.LiveSilence + f.Slack
 }
 
 // keepTrunks keeps the live trunks warm, from each peer that is in reach and shares a channel.

@@ -56,3 +56,11 @@ func (r *Roster) NoteUnread() {
 	}
 	r.clock.NoteWait(least)
 }
+
+// Slack returns how much longer than usual p's moves may take. One that is silent has yet to say how long it has stalled.
+func (p *Peer) Slack() time.Duration {
+	if p.silence() > policy.Quiet {
+		return policy.SlackFor(max(p.Behind, policy.HeardWithin))
+	}
+	return policy.SlackFor(p.Behind)
+}

@@ -113,7 +113,7 @@ func (r *Roster) Look(p, other *Peer) policy.Peer {
 	var readyAt, promptAt time.Duration
 	if p != nil {
 		look.Live, look.Starting = p.Live(), p.Live() && p.Starting
-		look.Since, look.Prompt = p.LiveSince, p.Standing() > Suspected
+		look.Since, look.Prompt = p.LiveSince, p.Standing() > Suspected || look.Live && !other.Live() // no route goes round it
 		look.Quiet, look.RoundTrip = p.silences.quiet, p.BestRoundTrip()
 		readyAt, promptAt = p.ReadyAt, p.PromptAt
 	}

@@ -229,6 +229,9 @@ func (c *Contest) ownCopyDue(sc *Scene) bool {
 	if sc.isPressing() && !sc.Unpaired {
 		return false
 	}
+	if sc.Unmatched && sc.Slack > 0 && sc.Evidence == nil && !sc.Early {
+		return false // it is in a queue, and would only bring a ballot
+	}
 	if begun := sc.Late > -sc.Segment || sc.Passed; begun && sc.over(sc.Now-c.firstCopy.at, sc.Segment) {
 		return false
 	}

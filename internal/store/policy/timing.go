@@ -314,10 +314,20 @@ func (sc *Scene) lastCall() time.Duration { return outcome.PauseSlots*sc.Segment
 // some hundred milliseconds apart, and the last chunk's crossing. When stores are overloaded, each of a route's
 // steps waits in a queue, and the ballot and second fetch that would replace it would wait in the same one.
 func (sc *Scene) routeWait() time.Duration {
+	longest := 2 * max(2*sc.RepairAfter, Patience(sc.Segment, false))
 	if sc.Overloaded {
-		return 2 * max(2*sc.RepairAfter, Patience(sc.Segment, false))
+		return longest
 	}
-	return 2 * sc.RepairAfter
+	return min(2*sc.RepairAfter+sc.Slack, longest)
+}
+
+// SlackFor returns how much longer a route may take through a store that is so far behind. A move waits there twice: to be
+// read, and for its sync. The usual waits allow for a store that is less than a late tick behind.
+func SlackFor(behind time.Duration) time.Duration {
+	if behind < MaxTickCredit {
+		return 0
+	}
+	return min(2*behind, PresumedDown)
 }
 
 // stall is how long nothing must happen before a site does what it had left to another.

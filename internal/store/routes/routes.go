@@ -167,5 +167,5 @@ func (ch *Channel) isSentByPeer(t *slots.Track, n timeline.Slot) bool {
 		}
 	}
 	route, ok := ch.RouteOf(t, n, empty|ch.Comparison.PassedOver(t, n))
-	return ok && route.Sender != ch.Site && ch.Late(n) < patience
+	return ok && route.Sender != ch.Site && ch.Late(n) < patience+ch.SpareSlack()
 }

@@ -38,7 +38,7 @@ func (t *Track) startFetch(n timeline.Slot, v outcome.Value, from *health.Peer, 
 		t.ch.Tell(from, &wire.WantInit{Track: t.Index, Digest: v.Init}) // no voter may ever have seen it
 	}
 	s.begin(class, from, Fetch{
-		Ref: t.Ref(n), Value: v, failures: failures,
+		Ref: t.Ref(n), Value: v, failures: failures, Slack: min(t.ch.Slack(n), policy.BackgroundSilence-policy.LiveSilence),
 		Optional: class == policy.RepairFetch && t.isOptional(n),
 		Closes:   t.ch.Room.Urgent && class != policy.RepairFetch && t.ch.retention.Closes(n),
 		Lent:     t.IsLent(n, v),

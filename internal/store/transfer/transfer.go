@@ -46,6 +46,8 @@ type Fetch struct {
 	Closes     bool   // the disk is nearly full, and nothing more can be archived without it
 	Blocked    bool   // the disk is under pressure, and the slot cannot be archived before an overdue span is decided
 	Lent       bool   // the site that made it cannot offer it
+	// Slack is how much longer than usual its bytes may take to begin, since a store at either end is behind.
+	Slack time.Duration
 	// Late, unless it is nil, is the offer of a late copy. The Ref's channel may then have only its name.
 	Late      *wire.LateOffer
 	LateTopic wire.Topic
