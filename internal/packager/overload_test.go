@@ -77,3 +77,33 @@ func TestANewQuestionGoesAtOnceWhileManyWait(t *testing.T) {
 		t.Errorf("it asked %d questions at once, and %d in all", atOnce, r.questions)
 	}
 }
+
+func TestAStoreThatStandsAsideIsReadLast(t *testing.T) {
+	for aside, want := range map[wire.Aside]string{{}: "a", {From: 1, Until: 2}: "b"} {
+		r := newRig(nil)
+		for store, h := range map[string]wire.Header{"a": {Behind: time.Second, Aside: aside}, "b": {}} {
+			h.Mine, h.Echo = witness.Stamp{Boot: 1, Position: 9}, start.Mono
+			_ = r.Receive(store, wire.Seal(h, nil), start)
+		}
+		r.Tick(start)
+		if got := r.Holders(r.cfg, 100, outcome.Choice{Holders: 0b011}, start); got[0] != want {
+			t.Errorf("with %+v, the order is %q", aside, got)
+		}
+	}
+}
+
+func TestQuestionsMakeWayForAStoreThatTheChannelCannotDoWithout(t *testing.T) {
+	for reached, want := range map[string]bool{"abc": false, "ab": true} {
+		r := newRig(nil)
+		for _, store := range reached {
+			h := wire.Header{Mine: witness.Stamp{Boot: 1, Position: 9}, Echo: start.Mono}
+			if store == 'a' {
+				h.BacklogTime = time.Second
+			}
+			_ = r.Receive(string(store), wire.Seal(h, nil), start)
+		}
+		if got := r.channels[r.cfg.ID()].storesWithBacklog(); got != want {
+			t.Errorf("with %q in reach, it asks less: %t", reached, got)
+		}
+	}
+}

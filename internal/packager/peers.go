@@ -32,12 +32,14 @@ type peer struct {
 	isStore       bool
 	linked        bool // this packager makes the link, and sends the heartbeats
 
-	site       outcome.Site // these six are a store's
-	stamp      witness.Stamp
-	starting   bool
-	hasBacklog bool
-	backlogAt  time.Duration // when it last said that it had a long one
-	fullness   wire.Fullness
+	site        outcome.Site // these eight are a store's
+	stamp       witness.Stamp
+	starting    bool
+	hasBacklog  bool
+	backlogAt   time.Duration // when it last said that it had a long one
+	waited      time.Duration // how long its live work has lately waited
+	standsAside bool
+	fullness    wire.Fullness
 
 	unheard incident.Runs
 
@@ -137,19 +139,21 @@ func (p *Packager) Hears(store string) bool { return p.live(p.stores[store]) }
 
 func (p *Packager) live(s *peer) bool { return s != nil && p.since(s.echoed) <= liveFor }
 
-// storesWithBacklog reports whether two of the channel's stores have said that they are short of time.
+// storesWithBacklog reports whether the channel cannot do without a store that has said that it is short of time.
 // It then asks less of them, since questions only lengthen the queues that hold its rows up.
 func (ch *channel) storesWithBacklog() bool {
 	if !slices.ContainsFunc(ch.p.storeList, func(s *peer) bool { return s.hasBacklog }) {
 		return false
 	}
-	var sites outcome.SiteSet
+	var overloaded, well outcome.SiteSet
 	for _, s := range ch.voters(ch.view.Edge + 1) {
 		if ch.p.hasBacklog(s) {
-			sites = sites.With(s.site)
+			overloaded = overloaded.With(s.site)
+		} else if ch.p.live(s) {
+			well = well.With(s.site)
 		}
 	}
-	return sites&(sites-1) != 0
+	return overloaded != 0 && well&(well-1) == 0
 }
 
 func (p *Packager) hasBacklog(s *peer) bool { return s.hasBacklog && p.since(s.echoed) < watchedFor }
@@ -201,6 +205,7 @@ func (p *Packager) hearHeader(s *peer, h wire.Header) bool {
 		}
 	}
 	s.starting, s.hasBacklog, s.fullness = h.Starting, h.BacklogTime > 0, h.Fullness
+	s.waited, s.standsAside = h.Behind, h.Aside.IsSet()
 	if h.BacklogTime >= longBacklog {
 		s.backlogAt = p.now.Mono
 	}
@@ -243,6 +248,14 @@ func (p *Packager) send(s *peer, body []byte) {
 	p.env.Send(s.name, wire.Seal(header, body))
 }
 
+// queue returns how long a read would wait at a store. The waits of one that does not stand aside are too brief to go by.
+func (s *peer) queue() time.Duration {
+	if !s.standsAside {
+		return 0
+	}
+	return s.waited
+}
+
 // Holders returns the stores to ask for a segment, best first. A site that did not vote for it
 // usually has it too, so one is tried first if a miss there would cost little.
 func (p *Packager) Holders(cfg *config.Channel, n timeline.Slot, choice outcome.Choice, now timeline.Instant) []string {
@@ -258,9 +271,9 @@ func (p *Packager) Holders(cfg *config.Channel, n timeline.Slot, choice outcome.
 		case !p.live(s):
 			return time.Hour
 		case choice.Holders.Has(s.site):
-			return s.roundTrip
+			return s.roundTrip + s.queue()
 		default:
-			return 2*s.roundTrip + 5*time.Millisecond
+			return 2*s.roundTrip + s.queue() + 5*time.Millisecond
 		}
 	}
 	var names []string

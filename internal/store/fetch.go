@@ -81,12 +81,12 @@ func (ch *channel) slotToStream() timeline.Slot {
 
 // subscribe has the slot that is being made streamed here, if this site is its route's receiver or
 // stands by to be. So too the one before, whose route may turn to a sender that is still making it.
-// A store that is behind has no use for a head start.
+// A store that is far behind has no use for a head start.
 func (ch *channel) subscribe() {
 	s, next := ch.s, ch.slotToStream()
 	ch.ordered = next
 	for n := max(next-1, 0); n <= next; n++ {
-		if ch.Late(n) > s.cluster.RepairAfter || n >= ch.Cfg.End || s.clock.Overloaded() {
+		if ch.Late(n) > s.cluster.RepairAfter || n >= ch.Cfg.End || s.clock.Overloaded() && s.clock.Behind() > ch.Segment/2 {
 			continue
 		}
 		if role, _ := ch.voters.RoleAt(n); role != slots.Voter {

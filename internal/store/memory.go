@@ -34,7 +34,9 @@ func (s *Store) MayReserve(ref Ref, now timeline.Instant) bool {
 		return false
 	}
 	route, ok := t.ch.routes.RouteOf(t.Track, ref.Slot, 0)
-	return ok && route.Sender != s.site && route.Receiver != s.site && t.ch.Late(ref.Slot) < t.ch.Segment/2
+	// A receiver writes its own copy in case the sender dies, unless it has no time for that.
+	isSpare := route.Sender != s.site && (route.Receiver != s.site || t.ch.routes.StandingAside(ref.Slot).Has(s.site))
+	return ok && isSpare && t.ch.Late(ref.Slot) < t.ch.Segment/2+t.ch.routes.SpareSlack()
 }
 
 // NeedOf says what to do with a reserve that is complete. Bytes with another checksum are other bytes, so it needs no digest.

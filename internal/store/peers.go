@@ -30,7 +30,8 @@ func (s *Store) watchStandings() {
 	self := [...]bool{s.self.Started(), s.self.Starting()}
 	ownSuspicion := s.stalled() && s.self.Disk.Impose(s.clock.Now.Mono, policy.FirstSuspicion)
 	stuck := s.commits.BusyFor(s.clock.Now.Mono) > policy.StuckWrite
-	selfChanged := self != s.wasStarted || ownSuspicion || stuck != s.self.Stuck
+	stoodAside := s.Writes(outcome.Accounted) && s.self.ReviewAside(&s.peers)
+	selfChanged := stoodAside || self != s.wasStarted || ownSuspicion || stuck != s.self.Stuck
 	s.self.Stuck = stuck
 	if len(changed) == 0 && !selfChanged {
 		return
@@ -112,7 +113,7 @@ func (s *Store) send(p *health.Peer, body []byte) {
 		Sent: s.clock.Running(), Echo: p.Echo, Held: min(s.clock.Since(p.HeardAt), policy.EchoWithin), Edition: s.cluster.Edition, GivenUp: p.GivingUp.Ours,
 		Starting: s.self.Starting() || s.lostState || s.self.Stuck, LostState: s.lostState, Overloaded: s.clock.Overloaded(), Stalled: s.stalled(), BacklogTime: s.clock.BacklogTime(),
 		Fullness: s.book.Room.Fullness, Versions: s.gate.Versions(), Paused: s.clock.Uptime() - s.clock.Running(), SlowDisk: s.self.SlowDisk(),
-		Paired: s.peers.PairedWithout(p), Behind: s.behindToState(),
+		Paired: s.peers.PairedWithout(p), Behind: s.behindToState(), Aside: s.self.Aside,
 	}, body))
 }
 

@@ -51,6 +51,8 @@ type Header struct {
 	Paired bool
 	// Behind is the age of the oldest live work that has lately waited for the sending store alone. It needs outcome.Accounted.
 	Behind time.Duration
+	// Aside needs that too.
+	Aside Aside
 }
 
 // Uptime returns how long ago the sending store started, by its monotonic clock.
@@ -89,7 +91,8 @@ func (h *Header) code(c *codec.Coder) {
 	codec.Uint(c, &h.GivenUp)
 	codec.Uint(c, &h.Fullness)
 	h.Versions.code(c)
-	goesOn := h.Paired || h.Behind != 0
+	isBehind := h.Behind != 0 || h.Aside.IsSet()
+	goesOn := h.Paired || isBehind
 	if h.Paused != 0 || h.Held != 0 || h.SlowDisk || goesOn || c.Reading() && c.More() {
 		codec.Int(c, &h.Paused)
 		codec.Int(c, &h.Held)
@@ -100,8 +103,10 @@ func (h *Header) code(c *codec.Coder) {
 	if goesOn || c.Reading() && c.More() {
 		codec.Bool(c, &h.Paired)
 	}
-	if h.Behind != 0 || c.Reading() && c.More() {
+	if isBehind || c.Reading() && c.More() {
 		codec.Int(c, &h.Behind)
+		codec.Int(c, &h.Aside.From)
+		codec.Int(c, &h.Aside.Until)
 	}
 }
 

@@ -243,3 +243,13 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestAHeaderSaysHowFarItsSenderIsBehind(t *testing.T) {
+	behind, aside := header, header
+	behind.Behind, aside.Aside = time.Second, Aside{From: 5, Until: 9}
+	for _, sent := range []Header{behind, aside} {
+		if got, _, err := Open(Seal(sent, nil)); got != sent || err != nil {
+			t.Errorf("got %+v, %v; want %+v", got, err, sent)
+		}
+	}
+}

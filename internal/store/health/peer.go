@@ -24,6 +24,7 @@ type Peer struct {
 	Starting   bool
 	Overloaded bool
 	Behind     time.Duration // see behind.go
+	Aside      wire.Aside
 	Fullness   wire.Fullness
 	Edition    uint64 // of its cluster file
 	// It is given so much longer to be heard. Were it taken for dead in each burst, it would be told everything again after each.
@@ -49,6 +50,7 @@ type Peer struct {
 
 	clock      *Clock
 	standing   Standing // at the last Review
+	asideFrom  int64    // the same
 	pace       pace
 	holdup     holdup
 	onWire     time.Duration // the last round trip, less its wait at the peer
@@ -115,7 +117,8 @@ func (p *Peer) Hear(h *wire.Header, knowsUs bool) {
 	c, wasLive := p.clock, p.Live()
 	p.HeardAt, p.Echo, p.Uptime = c.Now.Mono, h.Sent, h.Uptime()
 	p.Starting, p.stalled, p.Overloaded, p.BacklogTime = h.Starting, h.Stalled, h.Overloaded, min(h.BacklogTime, policy.MaxBacklogTime)
-	p.Edition, p.Fullness, p.Versions, p.slowDisk, p.Behind = h.Edition, h.Fullness, h.Versions, h.SlowDisk, h.Behind
+	p.Edition, p.Fullness, p.Versions, p.slowDisk = h.Edition, h.Fullness, h.Versions, h.SlowDisk
+	p.Behind, p.Aside = h.Behind, h.Aside
 	if !knowsUs || h.Echo < c.resumedAt || c.RanSince(h.Echo) > policy.EchoWithin+p.BacklogTime {
 		return
 	}
@@ -133,13 +136,13 @@ func (p *Peer) Hear(h *wire.Header, knowsUs bool) {
 	p.inbound.Note(now-h.Sent, p.RoundTrip-p.pace.best)
 }
 
-// Review is called at each tick. It reports whether a store has changed its standing or come under suspicion since the last.
+// Review is called at each tick. It reports whether a store has changed its standing, come under suspicion or stood aside since the last.
 func (p *Peer) Review() bool {
 	p.gaugeLink()
 	suspected, standing := p.judge(), p.Standing()
-	changed := suspected || p.IsStore && standing != p.standing
+	changed := suspected || p.IsStore && standing != p.standing || p.Aside.From > p.asideFrom
 	if changed {
-		p.standing = standing
+		p.standing, p.asideFrom = standing, p.Aside.From
 	}
 	return changed
 }

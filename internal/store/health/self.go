@@ -3,6 +3,7 @@ package health
 import (
 	"time"
 
+	"lockstep/internal/protocol/wire"
 	"lockstep/internal/store/policy"
 )
 
@@ -19,7 +20,10 @@ type Self struct {
 	Stuck bool
 	// LentAt is when it last told a peer of a loan while it was stuck, in monotonic time.
 	LentAt time.Duration
+	// Aside is for reading; see aside.go.
+	Aside wire.Aside
 
+	asides Penalty
 	clock  *Clock
 	writes period
 	disk   gauge

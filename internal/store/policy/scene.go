@@ -16,7 +16,7 @@ type Scene struct {
 	Segment     time.Duration
 	RepairAfter time.Duration
 	WaitForSite time.Duration
-	Slack time.Duration // how much longer a route's moves may take, for the queues of stores that it cannot do without
+	Slack       time.Duration // how much longer a route's moves may take, for the queues of stores that it cannot do without
 	Sites
 
 	gaprule.Slot

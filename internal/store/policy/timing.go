@@ -32,6 +32,9 @@ const (
 	// A peer lags once it is Lagging behind. It holds this store up if slots that need it are undecided LateSlot after their end, for HoldupLasts.
 	// Stores look for that every HoldupEvery.
 	Lagging, LateSlot, HoldupLasts, HoldupEvery = 300 * time.Millisecond, time.Second, 300 * time.Millisecond, 100 * time.Millisecond
+	// A store stands aside once it has been StandsAside behind for most of that time, on top of twice what its peers are. It stays so
+	// while it is StaysAside further behind than they. The first slot that this bears on ends AsideLead later, so that its stream can turn.
+	StandsAside, StaysAside, AsideLead = 60 * time.Millisecond, 20 * time.Millisecond, 500 * time.Millisecond
 	// TimersBurst is how much more than their share the timers of a store with a backlog may take at once, as after a pause.
 	TimersBurst = 400 * time.Millisecond
 	// PutOff is how long after another site's offer a store still has its own encoder hold a slot back.

@@ -2,7 +2,8 @@
 //
 // When encoders differ, one site's copy of each slot must cross to another. [Channel.SitesOf] says how the sites look
 // for that, and policy.Sites.Route picks the pair. A site is passed over if it has been late or is suspected (ejection.go),
-// if its fetches fail (fetches.go), or if its input, link or disk is slow (slow.go). For example, after a slot has had
+// if its fetches fail (fetches.go), if its input, link or disk is slow (slow.go), or if its store is behind (aside.go).
+// For example, after a slot has had
 // to wait for site B, the next ones go from A to C until B's penalty is over.
 //
 // Sites tell each other their [Channel.Hints], so that all three choose alike. None of it bears on what may be decided:
@@ -88,7 +89,7 @@ func (ch *Channel) sites(n timeline.Slot, unfit outcome.SiteSet) policy.Sites {
 			sites.Peers[site].InTime = ch.delivers(site, n)
 		}
 	}
-	sites.Order = ch.order(n, passedOver)
+	sites.Order = ch.putAside(ch.order(n, passedOver), n)
 	ejectSlowPairs(&sites, ch.slow.at(n))
 	return sites
 }

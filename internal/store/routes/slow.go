@@ -118,10 +118,9 @@ func (ch *Channel) order(n timeline.Slot, passedOver outcome.SiteSet) [outcome.S
 	if ch.Cfg.Spread() {
 		senders = order[:]
 	}
-	isAvoided := func(site outcome.Site) bool { return ch.Cluster.Drained(site, ch.Cfg, n) || ch.IsTiebreaker(site) }
 	for _, sender := range senders {
 		for _, receiver := range order {
-			avoided := isAvoided(sender) || isAvoided(receiver)
+			avoided := ch.isAvoided(sender, n) || ch.isAvoided(receiver, n)
 			if sender != receiver && !slow[sender].Has(receiver) && !passedOver.Has(sender) && !avoided {
 				return policy.Route{Sender: sender, Receiver: receiver}.Order()
 			}

@@ -22,6 +22,7 @@ type keptRoute struct {
 type basis struct {
 	slot         timeline.Slot
 	reconsidered uint64
+	aside        outcome.SiteSet
 	standings    [outcome.Sites]health.Standing
 }
 
@@ -31,7 +32,7 @@ func (ch *Channel) ForgetRoutes() { clear(ch.kept[:]) }
 // SteadyRoute returns the route of slot n, if that is the same for every track and only its two ends have work to do.
 // It is then what SitesOf gives.
 func (ch *Channel) SteadyRoute(n timeline.Slot) (route policy.Route, steady bool) {
-	now := basis{slot: n, reconsidered: ch.Reconsidered}
+	now := basis{slot: n, reconsidered: ch.Reconsidered, aside: ch.StandingAside(n)}
 	for site, p := range ch.MembershipAt(n).Peers {
 		if p.IsQuiet() { // the third site may have to hedge
 			return route, false

@@ -61,7 +61,7 @@ func (s *Scrubber) Next(liveRate int64) (batch []slots.Held) {
 	for _, h := range batch {
 		s.credit -= int64(h.Size)
 	}
-	if speed == 1 && s.book.Clock.BacklogTime() > 0 {
+	if speed == 1 && (s.book.Clock.BacklogTime() > 0 || s.book.Self.Aside.IsSet()) {
 		return batch // live slots need the time
 	}
 	// Scarce copies are read as fast as they are made, or most would be archived or lost before their turn.

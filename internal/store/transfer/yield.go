@@ -15,10 +15,11 @@ import (
 // yieldsToLive reports whether a further repair must wait, because live slots need either store's time.
 func (s *Scheduler) yieldsToLive(from *health.Peer) bool {
 	running := s.flows[policy.RepairFetch][from.Site].running
-	if s.deciding && s.inBurst == nil && from.BacklogTime == 0 {
+	isBehind := from.BacklogTime > 0 || from.Aside.IsSet() || s.book.Self.Aside.IsSet()
+	if s.deciding && s.inBurst == nil && !isBehind {
 		return running >= policy.RepairsWithNoLull
 	}
-	return running >= policy.RepairsBesideLive && (s.deciding || from.BacklogTime > 0)
+	return running >= policy.RepairsBesideLive && (s.deciding || isBehind)
 }
 
 // isDeciding reports whether segments are about to end, or some that have just ended are undecided. The burst's

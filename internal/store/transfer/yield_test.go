@@ -33,6 +33,8 @@ func TestRepairsMakeWayWhileLiveSlotsAreBeingDecided(t *testing.T) {
 	expect("in the lull after one that stays undecided", true)
 	r.B.BacklogTime = time.Second
 	expect("from a store with a backlog", false)
+	r.B.BacklogTime, r.B.Aside.Until = 0, 1
+	expect("from one that stands aside", false)
 }
 
 func TestRepairsGoOnEvenlyWhereEpochsAreSpread(t *testing.T) {
