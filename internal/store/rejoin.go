@@ -56,3 +56,11 @@ func (ch *channel) askForMissed(p *health.Peer, a agenda.Age) (rows int) {
 	ch.Tell(p, &wire.Want{From: from, To: to})
 	return int(min(to-from, wire.MaxRows))
 }
+
+// isOldNews reports whether slot n was overdue before this store came back to such a pair, which has then told the packagers of it.
+// To tell them every row again would hold up their live ones. One that has missed some learns that from the newest, and asks.
+func (ch *channel) isOldNews(n timeline.Slot) bool {
+	return slices.ContainsFunc(ch.MembershipAt(n).Peers[:], func(p *health.Peer) bool {
+		return p.Live() && p.WentOn && ch.Late(n) > ch.Clock.RanSince(p.LiveSince)+ch.Deadline()
+	})
+}

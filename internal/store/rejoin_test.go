@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -34,5 +35,16 @@ func TestAReturningStoreThatHasAskedTellsItsOfferOnceAPeerLacksTheSlot(t *testin
 	ch.lead().hearPart(a, &wire.Part{From: 110, To: 111, VoterSet: ch.MembershipAt(110).VoterSet, Record: paxos.Record{Stage: paxos.NoCopy}})
 	if r.run(2 * TickEvery); offers() == 0 {
 		t.Error("b keeps its offer to itself")
+	}
+}
+
+func TestAReturningStoreAnnouncesOnlyTheNewestOfWhatItMissed(t *testing.T) {
+	r := afterOneSlot(t)
+	r.cut = map[[2]string]bool{{"a", "b"}: true, {"b", "a"}: true, {"a", "c"}: true, {"c", "a"}: true}
+	r.supply(101, 111, 1, r.hosts...)
+	r.cut, r.listed = nil, nil
+	r.run(time.Second)
+	if r.stateOf(101) == "open" || !slices.Contains(r.listed, 110) || slices.Min(r.listed) < 109 {
+		t.Errorf("slot 101 is %s, and it has announced %v", r.stateOf(101), r.listed)
 	}
 }

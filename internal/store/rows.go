@@ -12,6 +12,9 @@ import (
 // this store has voted on them. They ask for the rest.
 func (ch *channel) announce(from, to timeline.Slot, voted bool) {
 	ch.report.NoteDecided(from, to)
+	if !voted && ch.isOldNews(to-1) {
+		return
+	}
 	for told, live := 0, ch.Top()-2*ch.Window(); ; told++ {
 		if !voted || told >= wire.MaxRows {
 			from = max(from, live)
