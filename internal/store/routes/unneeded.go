@@ -52,4 +52,6 @@ func (ch *Channel) mayNeedOwn(t *slots.Track, n timeline.Slot, overdue time.Dura
 
 // SpareSlack returns how much longer than usual this site's own copies are left aside. To take one in would only lengthen
 // the queue that holds its slot up. The bound leaves it time to be the one that is published.
-func (ch *Channel) SpareSlack() time.Duration { return min(policy.SlackFor(ch.Clock.Behind()), ch.Segment) }
+func (ch *Channel) SpareSlack() time.Duration {
+	return min(policy.SlackFor(ch.Clock.Behind()), ch.Segment)
+}
