@@ -58,6 +58,19 @@ func TestNoRouteTurnsIfAllStoresAreBehind(t *testing.T) {
 	r.expectTurn(104, 110, "a", "b")
 }
 
+func TestNoRouteTurnsToStoresThatHaveABacklog(t *testing.T) {
+	r := withNoOrder(t)
+	for _, h := range r.hosts {
+		h.SetSaturated(policy.Saturated)
+	}
+	r.encode(104, 105, true)
+	a := r.hosts[0]
+	a.behindBy = farBehind
+	if r.encode(105, 108, true); a.self.Aside.IsSet() {
+		t.Error("it stands aside")
+	}
+}
+
 func TestNoRouteTurnsForOneStall(t *testing.T) {
 	r := withNoOrder(t)
 	r.hosts[0].clock.NoteWait(farBehind)

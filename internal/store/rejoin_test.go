@@ -43,6 +43,7 @@ func TestAReturningStoreAnnouncesOnlyTheNewestOfWhatItMissed(t *testing.T) {
 	r.cut = map[[2]string]bool{{"a", "b"}: true, {"b", "a"}: true, {"a", "c"}: true, {"c", "a"}: true}
 	r.supply(101, 111, 1, r.hosts...)
 	r.cut, r.listed = nil, nil
+	r.check(r.hosts[0].Receive("p", wire.Seal(wire.Header{}, nil), r.now))
 	r.run(time.Second)
 	if r.stateOf(101) == "open" || !slices.Contains(r.listed, 110) || slices.Min(r.listed) < 109 {
 		t.Errorf("slot 101 is %s, and it has announced %v", r.stateOf(101), r.listed)

@@ -44,11 +44,16 @@ func (c *Clock) steadilyBehind() time.Duration {
 	return longest[waitPeriods/2]
 }
 
-// usualBehind returns the median of how far the stores in reach are behind. With none, it is longer than any wait.
+// usualBehind returns the median of how far the stores in reach are behind. One with a backlog can take on no more work,
+// so it counts as longer than any wait, and so does having none in reach.
 func (r *Roster) usualBehind() time.Duration {
 	var all []time.Duration
 	for _, p := range r.all {
-		if p.IsStore && p.Live() {
+		switch {
+		case !p.IsStore || !p.Live():
+		case p.BacklogTime > 0:
+			all = append(all, -Never)
+		default:
 			all = append(all, p.Behind)
 		}
 	}

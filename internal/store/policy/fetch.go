@@ -229,13 +229,20 @@ func (c *Contest) ownCopyDue(sc *Scene) bool {
 	if sc.isPressing() && !sc.Unpaired {
 		return false
 	}
-	if sc.Unmatched && sc.Slack > 0 && sc.Evidence == nil && !sc.Early {
-		return false // it is in a queue, and would only bring a ballot
+	if c.ownCopyOnlyQueues(sc) {
+		return false
 	}
 	if begun := sc.Late > -sc.Segment || sc.Passed; begun && sc.over(sc.Now-c.firstCopy.at, sc.Segment) {
 		return false
 	}
 	return sc.Own == Arriving || !sc.over(sc.Late, sc.RepairAfter)
+}
+
+// ownCopyOnlyQueues reports whether this site's copy is held up, and could only bring a ballot against the offer of its one peer.
+func (c *Contest) ownCopyOnlyQueues(sc *Scene) bool {
+	a, b := c.Me.Others()
+	isOfNoUse := sc.Unmatched && sc.Evidence == nil && sc.Peers[a].Live != sc.Peers[b].Live
+	return isOfNoUse && sc.Slack > 0 && !sc.Early
 }
 
 func (c *Contest) matchExpected(sc *Scene) bool {
