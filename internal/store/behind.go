@@ -14,6 +14,12 @@ func (s *Store) Behind(now timeline.Instant) time.Duration {
 	return s.clock.Behind()
 }
 
+// Waited says that the news which follows has waited so long since it reached the host. Its time on a link is no part of that.
+func (s *Store) Waited(wait time.Duration, now timeline.Instant) {
+	s.clock.Advance(now)
+	s.clock.NoteWait(wait)
+}
+
 // behindToState is that for a header. Until the gate is open some voters could not read it, and would choose other routes.
 func (s *Store) behindToState() time.Duration {
 	if !s.Writes(outcome.Accounted) {

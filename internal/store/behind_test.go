@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lockstep/internal/media/timeline"
 	"lockstep/internal/store/policy"
 )
 
@@ -36,5 +37,25 @@ func TestAStoreThatStallsIsBehindByItsStall(t *testing.T) {
 	r.run(time.Second)
 	if stalled.Behind(r.now) != stall || all[1].Behind(r.now) != 0 {
 		t.Errorf("it is behind by %v, and its peer by %v", stalled.Behind(r.now), all[1].Behind(r.now))
+	}
+}
+
+func TestAQueueOnTheLinksPutsNoStoreBehind(t *testing.T) {
+	r := afterOneSlot(t)
+	a := r.hosts[0]
+	for end := r.now.Mono + 2*time.Second; r.now.Mono < end; {
+		r.now = timeline.Instant{Mono: r.now.Mono + TickEvery, Wall: r.now.Wall.Add(TickEvery)}
+		for _, h := range r.hosts {
+			h.Tick(r.now)
+		}
+		for ; len(r.queue) > 20; r.queue = r.queue[1:] {
+			r.queue[0]()
+		}
+	}
+	if queue := a.peers.Named("b").InboundQueue(); queue < policy.Quiet || a.Behind(r.now) != 0 {
+		t.Errorf("with a queue of %v on its link, it is behind by %v", queue, a.Behind(r.now))
+	}
+	if a.Waited(time.Second, r.now); a.Behind(r.now) != time.Second {
+		t.Errorf("after a wait in its host, it is behind by %v", a.Behind(r.now))
 	}
 }

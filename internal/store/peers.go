@@ -15,7 +15,6 @@ import (
 // watchStandings has each channel reconsider when this store, or one of its peers, changes standing
 // or begins a suspicion.
 func (s *Store) watchStandings() {
-	s.peers.NoteUnread()
 	s.peers.ReviewSilences()
 	var changed []*health.Peer
 	for _, p := range s.peers.All() {

@@ -34,9 +34,10 @@ type processor struct {
 	turnEnds  time.Duration // for uploads and fetches
 	turnLeft  int           // events, for the prompt lane
 	busySince time.Duration
-	waking    bool // an event of the world will look at the queue
-	starved   int  // how many times slower than usual faults make it, less one
-	draining  int  // faults that have ended, and whose backlog is still in the queue
+	waited    time.Duration // by the event that is running, in its queue
+	waking    bool          // an event of the world will look at the queue
+	starved   int           // how many times slower than usual faults make it, less one
+	draining  int           // faults that have ended, and whose backlog is still in the queue
 }
 
 // spend takes the time for some work on a channel, which stands for weight real ones.
@@ -66,9 +67,11 @@ func (p *process) handle(e event) {
 	switch {
 	case !p.up || e.incarnation != p.incarnation:
 	case p.queued() == 0 && p.free():
+		p.waited = 0
 		p.occupy(eventCost)
 		e.run()
 	default:
+		e.at = p.now
 		if p.oneLane {
 			e.lane = prompt
 		}
@@ -86,6 +89,7 @@ func (p *process) wake() {
 	p.after(p.busyUntil-p.now, func() {
 		for p.queued() > 0 && p.free() {
 			e := p.next()
+			p.waited = p.now - e.at
 			p.occupy(eventCost)
 			e.run()
 		}

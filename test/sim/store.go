@@ -142,6 +142,7 @@ func (s *storeNode) reload() {
 
 func (s *storeNode) receive(from string, envelope []byte) {
 	now := s.instant()
+	s.core.Waited(s.waited, now)
 	if err := s.core.Receive(from, envelope, now); err != nil {
 		s.tracef("%s refuses an envelope from %s: %v", s.name, from, err)
 	}

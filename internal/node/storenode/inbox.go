@@ -2,6 +2,7 @@ package storenode
 
 import (
 	"sync"
+	"time"
 
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
@@ -18,7 +19,8 @@ const maxUnheard = 256
 // news is something to tell the core.
 type news struct {
 	tell func(core *store.Store, now timeline.Instant) (more bool)
-	done func() // follows, outside the lock, even if the incarnation is over
+	at   time.Duration // monotonic; when it was posted
+	done func()        // follows, outside the lock, even if the incarnation is over
 }
 
 // inbox is an incarnation's news, oldest first.
@@ -80,7 +82,7 @@ func (n *node) receive(from string, sealed []byte) {
 
 // post has the core told some news, after all that was posted before. It takes one turn of the lock at most.
 func (l *incarnation) post(n news) {
-	if l.inbox.add(n) && l.tellInbox() {
+	if n.at = timeline.Mono(); l.inbox.add(n) && l.tellInbox() {
 		go l.emptyInbox()
 	}
 }
@@ -101,6 +103,7 @@ func (l *incarnation) tellInbox() (more bool) {
 			told = waiting
 			return
 		}
+		core.Waited(now.Mono-waiting[0].at, now)
 		for _, n := range waiting {
 			if n.tell(core, now) {
 				break

@@ -44,19 +44,6 @@ func (c *Clock) currentWaits() *waits {
 	return w
 }
 
-// NoteUnread is called at each tick, and notes how long messages wait to be read. One peer's may have queued on its link
-// or at that peer, so only what the messages of all have in common counts.
-func (r *Roster) NoteUnread() {
-	var least time.Duration
-	heard := false
-	for _, p := range r.all {
-		if p.Live() && (!heard || p.inbound.Queue < least) {
-			least, heard = p.inbound.Queue, true
-		}
-	}
-	r.clock.NoteWait(least)
-}
-
 // Slack returns how much longer than usual p's moves may take. One that is silent has yet to say how long it has stalled.
 func (p *Peer) Slack() time.Duration {
 	if p.silence() > policy.Quiet {
