@@ -76,10 +76,10 @@ In [30,450 seeds on `9b6c3242`](../everything-run-again.md#the-simulator), most 
 | 1250740000566, 250730003790, 3250740005646, 750740001662, 750740001746 | [Busy stores](busy-stores-come-back-late.md) come back from a pause or an outage. |
 | 1250740001631 | It is still working off the backlog of a recovery's hold, at an even pace, when the judge's time is up. |
 | 1250740001694, and 740000632 with a tiebreaker | After a pause, a starved third site has the only copy of a slot that the first window needs. It is fetched just too late. |
-| 1000730006024 | After a pause, two sites offer different copies of a slot. Its route turns to the third site as receiver, which has missed the file that starts the track and so fetches nothing. The two wait 2 s for it before they hold a ballot. |
+| 1000730006024 | After a pause, two sites offer different copies of a slot. Its route turns to the third site as receiver, which has missed the file that starts the track and so fetches nothing. The two wait 2 s for it before they hold a ballot. The seed has since taken another course, and must now be on time. The cause is not fixed. |
 | 2250740004628 | After power cuts, the only copy of a short window's first edge looks damaged. The pair waits for a better one until 4.75 s after the slot's end, which is about 5 s after they met. |
 
-These are from later sweeps. No fix was tried. The first is marked, as are the two rows above. `TestAFileOfCorruptLateCopiesIsFreedInTime` marks the last. 750007200390 and 1250760002674 now take another course and pass, which proves nothing.
+These are from later sweeps. No fix was tried. The first is marked, as is the row above. `TestAFileOfCorruptLateCopiesIsFreedInTime` marks the last. 750007200390 and 1250760002674 now take another course and pass, which proves nothing.
 
 | Seed | What is known |
 |---|---|

@@ -6,4 +6,7 @@
 
 **Not fixed.** The ejection doubles each time, and the store's channels move if its site has a quicker one. To keep routes off, its peers would have to hear its own measure of its stalls. [Longer stalls](../overworked-stores.md#routes-and-a-store-that-stalls) do keep them off.
 
+**Traced further.** Most of the 2.4 s is the simulator's. Its fetch fails after 1 s if the peer is paused at the instant that it begins, where a real one waits out the stall. With the time stolen instead, the worst slot of the test took 460 ms.
+A store that such stalls put over 60 ms behind now [stands aside](../doing-less-when-behind.md). The test's store has next to no work, and so stays under that.
+
 **Test.** `TestRoutesStayOffAStoreWithShortStalls` is marked.

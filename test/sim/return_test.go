@@ -9,7 +9,6 @@ import (
 	"lockstep/internal/outcome"
 	"lockstep/internal/plan/config"
 	"lockstep/internal/store/report"
-	"lockstep/test/openbug"
 )
 
 // spreadEpochs has the channels end their slots at eight moments, with each route at several of them.
@@ -35,8 +34,7 @@ func (w *world) expectCaughtUp(t *testing.T, site outcome.Site) {
 
 // Each channel here stands for more than a helping of real ones, so the pair answers for all that was missed at once.
 func TestASitesReturnDelaysLiveOnBusyStoresAboutAsMuchAsItsLoss(t *testing.T) {
-	const allowed, seen = 50 * ms, 100 * ms
-	bug := openbug.Expect(t, "return-costs-more-than-a-loss", "is over 50ms worse")
+	const allowed = 50 * ms
 	for site := range outcome.Sites {
 		t.Run(fmt.Sprint("site ", site), func(t *testing.T) {
 			t.Parallel()
@@ -53,10 +51,8 @@ func TestASitesReturnDelaysLiveOnBusyStoresAboutAsMuchAsItsLoss(t *testing.T) {
 				w.observe()
 				back := w.lagsIn(12 * time.Second)
 				t.Logf("lost: %v; back: %v", lost, back)
-				if worse := back.worst() - lost.worst(); worse > seen {
-					t.Errorf("that is over %v worse", seen)
-				} else if worse > allowed {
-					bug.Errorf("that is over %v worse", allowed)
+				if back.worst() > lost.worst()+allowed {
+					t.Errorf("that is over %v worse", allowed)
 				}
 				w.expectCaughtUp(t, outcome.Site(site))
 				return back
