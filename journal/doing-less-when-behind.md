@@ -44,11 +44,10 @@ The simulator has no lock, so the first change does not show. No run had a bad s
 | The receiver's own copy | 928 | 1,412 | 2,157 | 24 |
 | Streams | 752 | 1,447 | 2,369 | 20 |
 | The peer's copy | 738 | 1,334 | 1,923 | 22 |
-| FINAL |
 | Before, with stores that have next to no work | 683 | 961 | 1,600 | 1,256 |
 
 **Waiting alone made the tail worse.** The ballot had at least let the sound store's copy pass the slow store's uploads. The gain comes from taking work away.
-With all sites up and four seeds, the first five changes took the p99.9 from 713 to 544 ms, and ballots from 313 to 45. Standing aside after two late half-seconds of five, and not three, gave 1,326 for 1,447. It was not kept, since one stall could then change pictures.
+These rows had the first form of the measure. With all sites up and four seeds, the first five changes took the p99.9 from 713 to 544 ms, and ballots from 313 to 45. Standing aside after two late half-seconds of five, and not three, gave 1,326 for 1,447. It was not kept, since one stall could then change pictures.
 
 On real processes, one store of 140 channels was starved for 22 s while a site was away, with nowhere to move them. It needed about 0.35 cores. These are single runs, side by side on a crowded machine, and the later build also has that day's other savings of the store.
 

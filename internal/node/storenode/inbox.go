@@ -1,6 +1,7 @@
 package storenode
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -13,14 +14,16 @@ import (
 // for the lock. They wait in an inbox, which takes one place in that queue, and all that a turn takes from it shares a flush.
 // The later a store is, the less each then costs. When nothing waits, whoever brings news tells it at once.
 
-// maxUnheard is how many envelopes may wait before links are read no further. The core bounds the fetches.
-const maxUnheard = 256
+// maxUnheard is how many bytes of envelopes may wait before links are read no further, and each counts as minUnheard more than it has.
+// The proposals that move a store's channels away are taken out of those that wait, and so pass its backlog. The core bounds the fetches.
+const maxUnheard, minUnheard = 8 << 20, 512
 
 // news is something to tell the core.
 type news struct {
-	tell func(core *store.Store, now timeline.Instant) (more bool)
-	at   time.Duration // monotonic; when it was posted
-	done func()        // follows, outside the lock, even if the incarnation is over
+	envelope *store.Envelope // if it is one
+	tell     func(core *store.Store, now timeline.Instant) (more bool)
+	at       time.Duration // monotonic; when it was posted
+	done     func()        // follows, outside the lock, even if the incarnation is over
 }
 
 // inbox is an incarnation's news, oldest first.
@@ -28,6 +31,8 @@ type inbox struct {
 	mu      sync.Mutex
 	waiting []news
 	telling bool // a goroutine will take them
+
+	searched int // how many of them that has searched for proposals
 }
 
 // add reports whether the caller must take them.
@@ -51,7 +56,7 @@ func (in *inbox) drop(told int) (more bool) {
 	defer in.mu.Unlock()
 	left := copy(in.waiting, in.waiting[told:])
 	clear(in.waiting[left:])
-	in.waiting, in.telling = in.waiting[:left], left > 0
+	in.waiting, in.telling, in.searched = in.waiting[:left], left > 0, max(in.searched-told, 0)
 	return in.telling
 }
 
@@ -67,14 +72,16 @@ func (n *node) receive(from string, sealed []byte) {
 		complain()
 		return
 	}
-	n.voter.unheard <- struct{}{}
+	size := int64(min(envelope.Size()+minUnheard, maxUnheard))
+	_ = n.voter.unheard.Acquire(context.Background(), size) // which cannot end
 	n.voter.current().post(news{
+		envelope: envelope,
 		tell: func(core *store.Store, now timeline.Instant) (more bool) {
 			more, err = core.Hear(envelope, now)
 			return more
 		},
 		done: func() {
-			<-n.voter.unheard
+			n.voter.unheard.Release(size)
 			complain()
 		},
 	})
@@ -104,6 +111,12 @@ func (l *incarnation) tellInbox() (more bool) {
 			return
 		}
 		core.Waited(now.Mono-waiting[0].at, now)
+		for _, n := range waiting[max(l.inbox.searched, 1):] {
+			if n.envelope != nil {
+				core.HearAhead(n.envelope, now)
+			}
+		}
+		l.inbox.searched = len(waiting)
 		for _, n := range waiting {
 			if n.tell(core, now) {
 				break

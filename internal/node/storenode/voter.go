@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"lockstep/internal/base/disk"
 	"lockstep/internal/media/timeline"
 	"lockstep/internal/store"
@@ -30,8 +32,8 @@ type voter struct {
 	folder    disk.Folder
 	restored  bool // until a write has recorded it
 	unflushed chan struct{}
-	unheard   chan struct{} // one for each envelope in an inbox
-	batches   atomic.Int32  // that are under way; see inOneFlush
+	unheard   *semaphore.Weighted // bytes of the envelopes in an inbox
+	batches   atomic.Int32        // that are under way; see inOneFlush
 
 	mu          timedMutex // around every call of a core, and every change of the lineup
 	incarnation atomic.Pointer[incarnation]
@@ -44,7 +46,7 @@ type voter struct {
 }
 
 func newVoter(n *node, folder disk.Folder, restored bool) *voter {
-	v := &voter{node: n, folder: folder, restored: restored, unflushed: make(chan struct{}, 1), unheard: make(chan struct{}, maxUnheard)}
+	v := &voter{node: n, folder: folder, restored: restored, unflushed: make(chan struct{}, 1), unheard: semaphore.NewWeighted(maxUnheard)}
 	v.mu.observe = func(held time.Duration) { n.metrics.turns.Observe(held.Seconds()) }
 	return v
 }
