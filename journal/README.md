@@ -33,6 +33,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [sooner-suspicion](sooner-suspicion.md) | A peer is suspected as soon as its own record allows, and complete copies cross first. | |
 | [a-ring-that-grows](a-ring-that-grows.md) | A store that is booked after its start enlarges its ring as the media arrives. | |
 | [store-node-cuts](store-node-cuts.md) | Small copies share their reads. With huge pages, stores take 9 to 13% less, where the aim was half. | |
+| [wake-ups-of-a-store](wake-ups-of-a-store.md) | Envelopes and flushes stay on the goroutine that has the work, and the runtime's monitor wakes less. Stores take 12% less, where the aim was a third. | |
 | [huge-pages](huge-pages.md) | Nodes join the full parts of their heap into huge pages, which takes about a sixth off the time of a store's Go code. | |
 | [spare-copies-unread](spare-copies-unread.md) | Small spare copies are dropped unparsed, and the ring holds only the live edge. A store's memory halves; its processor time misses the target. | |
 | [hedges-and-spares](hedges-and-spares.md) | The third site fetches while a death is still being noticed, and stores read spare copies last. `standby` stays off. | Its spare copies, by spare-copies-unread |
@@ -152,6 +153,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [holdings](holdings.md) | Every guard and tool asks the stores what they may not free, and a new voter copies what is not archived. | |
 | [archive-format](archive-format.md) | One object for each track and span, and a chain of indexes that any packager may extend. | That the newest index proves all, by archive-proof |
 | [archive-load](archive-load.md) | Channels write at different moments, within a budget of bytes and a pace. | |
+| [archive-cost](archive-cost.md) | Requests to buckets run on their caller's goroutine, stores prefetch their log, and archives read round a store that is behind. Half the cost was missed. | |
 | [archive-proof](archive-proof.md) | An archive has a claim with an id, mends itself, and waits a day before a shorter retention. | |
 | [archive-catalog](archive-catalog.md) | The log says what each region wants and owes, under one mark that only rises. It replaced the archives' notes. Archived channels are visited, and have no workers. | |
 | [freeing-by-reports](freeing-by-reports.md) | Stores free only the ranges that archives have verified, by terms that the reports carry, and say what they keep below their low watermarks. | |
@@ -169,6 +171,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [scale-on-one-machine](scale-on-one-machine.md) | The first release ran 4,000 channels on one machine within 1.2 times the cost of one at 400, in two runs of three. | |
 | [homes](homes.md) | Two packagers of a region follow a channel, and the rest are guests. Each byte enters once, not 2 to 8.6 times. The aim for processor time was missed. | Spooling every fetched segment, and its processor figures, by packager-wakings |
 | [packager-wakings](packager-wakings.md) | Reused buffers, a spool for only what the cache drops, and timers on one beat. Packagers take 0.44 to 0.96 of the first release's time; the aim was half. | |
+| [packager-wake-ups](packager-wake-ups.md) | One processor until it is full, rows that ride on heartbeats for proxies with no viewers, one link for two packagers, and changes of plan that gather. 48 packagers take 0.63 of their time, and the mix's 0.85. | |
 | [work-that-grows-with-the-cluster](work-that-grows-with-the-cluster.md) | Health probes, changes of plan and idle links each cost less. A store's lock fills mainly when its holder waits for a processor. | |
 | [one-object-for-a-span](one-object-for-a-span.md) | It would save 1 to 7% of a packager and not play, so it was not built. Smaller changes gain about a tenth, and up to half of the memory; the aim was 0.65. | |
 | [aged-archives](aged-archives.md) | Listing an old archive in S3 cost a packager 0.2 cores, and now costs 0.02. The mix gained a few percent; the aim was half. The archive's format stays. | |
@@ -217,6 +220,7 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [friday-night](friday-night.md) | The runs of 3,000 and 10,000 channels, and what they broke. | |
 | [groups-on-separate-machines](groups-on-separate-machines.md) | One group, five and twenty on rented machines, whose hosts steal time. | |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a slot at full size, beside the limit. The tail is stores whose one lock is full. | |
+| [tail-at-full-size](tail-at-full-size.md) | The same table before and after the work on slow stores. Cost follows wake-ups and links, and the 75 ms were the source's. | |
 | [drills](drills.md) | Faults of links come from TCP relays, so a drill needs no root and no hooks in the product. | |
 | [separate-machines](separate-machines.md) | Runs on virtual machines with power loss and partitions, the failed ones included. | |
 | [audits](audits.md) | A model that has read no source audits each release with its own checker. The entry lists what that found, and how the checker changed. | |
@@ -229,6 +233,9 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [mending](mending.md) | The leader assigns a failed node's channels to others of its site, on the word of more than itself. A site's stores share one least pace of repairs. | |
 | [overworked-stores](overworked-stores.md) | A store whose one lock is nearly always taken sheds channels to those that have time, and its encoder no longer adds to its work. | |
 | [slow-machines](slow-machines.md) | Each node samples how long it waits to run. A slow store or encoder gives up all its channels to much quicker ones, with notice, also while a site is away. | |
+| [doing-less-when-behind](doing-less-when-behind.md) | A store says how far it is behind. Slots wait for it and hold no ballot, crowds stay out of the queue for its lock, and it stands aside. | |
+| [moving-off-lagging-stores](moving-off-lagging-stores.md) | Peers report late slots, and a share of the channels moves with no notice. Stalls alone no longer move anything. | |
+| [move-or-repeat](move-or-repeat.md) | Standby voters have a safe form, and are not shipped. In a simulator they gained about as much as moves, and both less than a slow store that does less. Only the two together hide long stalls. | [repeat](../experiments/repeat) |
 | [uploads-follow-voters](uploads-follow-voters.md) | Stores state who votes, and the encoders of Lockstep upload there, however late a move is. | |
 | [runs](runs.md) | An encoder names its run, so a store need not guess whose chunk it has. A copy that was joined on trust ranks last. | |
 | [refusing-at-ingest](refusing-at-ingest.md) | A store refuses frames whose encoder or init segment it would have to guess. | |
@@ -252,4 +259,5 @@ its figures are of that day too. The [manual](../README.md#manual) has today's p
 | [earlier-figures](earlier-figures.md) | The figures of earlier builds, with their methods and targets, as the manual gave them. | |
 | [the-last-figures](the-last-figures.md) | Every run behind the manual's figures. The p99.9 through a loss is under 0.4 of the first baseline's, and the targets for processor time, one epoch and a pause are missed. | |
 | [loosened-tests](loosened-tests.md) | A second reading of nineteen loosened tests. Eight are put back, and six open bugs show by them. | |
+| [room-for-real-time-tests](room-for-real-time-tests.md) | Browser tests failed for want of processor time. Each now has cores of its own, and no two crowded packages run together. | |
 | [cost-of-the-fixes-in-0.6](cost-of-the-fixes-in-0.6.md) | Three runs of the mix in turn show no cost in lag or cores. | |

@@ -44,6 +44,9 @@ Where a mark came back, the looser bound stays beside it with no mark, so that t
 The same reader checked these, and found them as strict, but for one limit. `TestALossAtOneSiteOrTwoIsNeverSeen` read its recording 1 s after the end, and now has promise 5's three segments.
 Three drills have [a mark](bugs/slow-start-spends-the-margin.md) that matches only if the logs show a slow start of a store.
 
+Three tests of a store's first start now ask again whether an unused store is new. On starved cores no member answered in 2 s, and the store rightly counted as in use.
+A second reader found them as strict, but that a member which wrongly answers "in use" for under a minute would pass.
+
 ## Changed to give the browser tests room
 
 No limit was changed. [The journal](room-for-real-time-tests.md) has the reasons.

@@ -120,9 +120,10 @@ func addGroup(t *testing.T) *cluster {
 
 func TestAStoreThatHasNeverStartedIsNewThoughItHasAChannel(t *testing.T) {
 	c := addGroup(t)
-	if isNew, _ := c.firstStarts(time.Minute, "a2", "b2", "c2"); isNew != 3 {
-		t.Errorf("only %d of three stores that have never started are taken for new", isNew)
-	}
+	await(t, "three stores that have never started are taken for new", func() bool {
+		isNew, _ := c.firstStarts(time.Minute, "a2", "b2", "c2")
+		return isNew == 3
+	})
 	memory := c.memoryOfUnused("a2")
 	c.start("a2")
 	match, news := c.live("a2").Current().Channel("match"), c.live("a").Current().Channel("news")
