@@ -8,18 +8,17 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 |---|---|
 | [backlog-shares-a-live-file](backlog-shares-a-live-file.md) | A backlog's copies stay on disk for as long as the live ones that were written beside them |
 | [busy-stores-come-back-late](busy-stores-come-back-late.md) | Stores that have little to spare take over 5 s to publish again after a pause |
-| [catching-up-outruns-a-blackout](catching-up-outruns-a-blackout.md) | A feed that catches up just as a blackout ends can air its pictures |
-| [channel-that-is-ahead-ends-early](channel-that-is-ahead-ends-early.md) | A channel that is ahead of the clock ends early |
+| [channel-that-is-ahead-ends-early](channel-that-is-ahead-ends-early.md) | A channel that gets ahead of the clock in its last seconds ends early |
 | [copied-reconnects-add-up](copied-reconnects-add-up.md) | A copied track skips segments after many quick reconnects |
-| [counters-that-restart-make-gaps](counters-that-restart-make-gaps.md) | Continuity counters that restart from other than 0 make gaps |
 | [crash-loses-unwritten-input](crash-loses-unwritten-input.md) | An encoder's crash loses up to two segments of input |
 | [cut-off-store-keeps-an-old-init](cut-off-store-keeps-an-old-init.md) | A run that turns to a store which missed its new init segment is read under the old one |
+| [dashjs-skips-a-short-piece](dashjs-skips-a-short-piece.md) | dash.js skips the last 50 ms before a splice that falls just after a part begins |
 | [dashjs-waits-after-joining](dashjs-waits-after-joining.md) | dash.js waits for a moment if it joins just before a Period |
 | [drained-old-encoder-blocks-the-upgrade](drained-old-encoder-blocks-the-upgrade.md) | An encoder of 0.4.0 that is drained after the gate opens never finishes |
 | [dying-slot-is-late-beside-a-tiebreaker](dying-slot-is-late-beside-a-tiebreaker.md) | Beside a tiebreaker, the slot in which a site dies is later on narrow links |
 | [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
 | [far-bookings-load-the-nodes](far-bookings-load-the-nodes.md) | Bookings that are months away load every node today |
-| [feed-keeps-the-time-from-before-a-correction](feed-keeps-the-time-from-before-a-correction.md) | A feed that is on air keeps its old time after `confirm-time` |
+| [feed-keeps-the-time-from-before-a-correction](feed-keeps-the-time-from-before-a-correction.md) | A feed that is on air keeps its old time after `confirm-time` has put the clocks back |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
 | [first-scene-cut-ends-a-request](first-scene-cut-ends-a-request.md) | A scene cut on an encoder's first boundary costs its first slot, if a request ends with it |
 | [frozen-packager-serves-an-old-manifest](frozen-packager-serves-an-old-manifest.md) | A packager whose virtual machine was frozen serves an old manifest |
@@ -31,7 +30,6 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [kept-input-reaches-no-recording](kept-input-reaches-no-recording.md) | Some kept input reaches no recording |
 | [late-encoders-lose-the-live-window](late-encoders-lose-the-live-window.md) | Stores that start over 3.5 s before their encoders make gaps of the live window's spooled slots |
 | [late-parts-in-a-new-format-are-hidden](late-parts-in-a-new-format-are-hidden.md) | HLS hides parts in a new format that come after their segment's opening gap |
-| [lone-second-copy-stays-doubted](lone-second-copy-stays-doubted.md) | A late copy can stay doubted if its first store is lost before the verdict |
 | [long-round-trips-make-gaps](long-round-trips-make-gaps.md) | Round trips of over half a segment make avoidable gaps |
 | [lost-part-stalls-players](lost-part-stalls-players.md) | A part that every site loses stalls low-latency players |
 | [match-ending-in-a-hold-stays-off](match-ending-in-a-hold-stays-off.md) | A match that ends during a recovery's hold stays off until the absent store returns |
@@ -40,20 +38,17 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [old-tracks-first-init-expires](old-tracks-first-init-expires.md) | With rotating keys, the `init.mp4` of a track that began under `1de96a6f` expires on air |
 | [overload-stalls-too-many-channels](overload-stalls-too-many-channels.md) | As an overload begins, more channels stall than must |
 | [protected-slate-stalls-busy-players](protected-slate-stalls-busy-players.md) | On a busy machine, Shaka and dash.js can stall on a protected channel with a slate |
-| [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | Pushes that wait for an anchor can lose pictures if they are many, or the anchor comes as a hold ends |
 | [push-without-a-leader-stays-in-files](push-without-a-leader-stays-in-files.md) | A push that no leader hears of before its wait is over stays in files |
 | [range-lacks-partial-subtitles](range-lacks-partial-subtitles.md) | A range's HLS master leaves out subtitles that start or end within it |
 | [rare-seeds-late](rare-seeds-late.md) | A simulated run now and then passes three segments, for a reason that is not known |
 | [recover-loses-webhook-events](recover-loses-webhook-events.md) | `recover` loses the events that a webhook was still owed |
 | [restart-forgets-addresses](restart-forgets-addresses.md) | A node that starts while DNS is down reaches no other node by name |
 | [restarted-encoder-remakes-a-slot](restarted-encoder-remakes-a-slot.md) | An encoder that restarts as the timestamps go back a little can make a slot from other pictures |
-| [return-costs-more-than-a-loss](return-costs-more-than-a-loss.md) | On busy stores, a site's return delays live more than its loss did |
 | [rival-takes-over-in-a-pause](rival-takes-over-in-a-pause.md) | A second sender can take an SRT feed over when both have paused |
 | [routes-return-to-short-stalls](routes-return-to-short-stalls.md) | Routes return to a store whose stalls are short |
 | [same-label-is-taken-for-a-move](same-label-is-taken-for-a-move.md) | A stream that is added with a track's label takes its place if that leaves within 10 s |
 | [sender-stays-at-a-cut-off-site](sender-stays-at-a-cut-off-site.md) | A sender that comes back to a cut-off site stays there, off air |
 | [shaka-stops-fetching-after-a-lost-part](shaka-stops-fetching-after-a-lost-part.md) | After a lost part, Shaka rarely stops fetching sound for a window |
-| [short-vendor-sei-stops-hevc](short-vendor-sei-stops-hevc.md) | An HEVC feed with a short SEI message of its own does not air |
 | [short-window-waits-for-unmade-slots](short-window-waits-for-unmade-slots.md) | After a pause in which the feed jumped, live waits for a whole window to be encoded |
 | [shrunken-disks-stay-full](shrunken-disks-stay-full.md) | Disks that have shrunk to under six spans can stay full |
 | [sick-store-is-left-late](sick-store-is-left-late.md) | While a site is away, a store with a slow disk can keep its channels for over 30 s |
@@ -126,6 +121,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [added-group-with-a-channel-needs-recover](added-group-with-a-channel-needs-recover.md) | A group that had a channel before its stores first started needed `recover` |
 | [added-region-keeps-a-hole-at-its-start](added-region-keeps-a-hole-at-its-start.md) | An added region that keeps longer can be left with a lasting hole at its start |
 | [added-store-unhealthy](added-store-unhealthy.md) | A store that was added after a channel had ended failed `/healthz` for ever |
+| [admitted-store-unlinked](admitted-store-unlinked.md) | A store that was admitted for no slot lost its links |
 | [aired-booking-loses-its-picture](aired-booking-loses-its-picture.md) | A booking that aired as booked lost its slate picture |
 | [ambiguous-request-body](ambiguous-request-body.md) | The viewers' port answered 200 to a request whose body had two lengths |
 | [anchors-of-quick-jumps-overlap](anchors-of-quick-jumps-overlap.md) | After jumps that come quicker than their anchors, two sites can make one slot of different pictures |
@@ -207,6 +203,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [cancelled-holds-refuse-streams](cancelled-holds-refuse-streams.md) | Cancelled blocking reloads took the places of new HTTP/2 requests |
 | [cancelled-match-cannot-be-rebooked](cancelled-match-cannot-be-rebooked.md) | A cancelled match could not be booked again if placement chose another group |
 | [cancelled-track-change-stands](cancelled-track-change-stands.md) | With long segments, a change of tracks that was called off in time happened all the same |
+| [catching-up-outruns-a-blackout](catching-up-outruns-a-blackout.md) | A feed that caught up just as a blackout ended could air its pictures |
 | [change-within-a-long-gop](change-within-a-long-gop.md) | With a long GOP, an extension or a change of ladder put a gap in every track |
 | [changed-booking-keeps-old-time](changed-booking-keeps-old-time.md) | A booking kept the source's time through a change of epoch or of encoder |
 | [changed-file-deletes-recordings](changed-file-deletes-recordings.md) | A mistyped retention, a changed folder or a packager under another region deleted recordings at once |
@@ -257,6 +254,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [copies-below-two-floors-unread](copies-below-two-floors-unread.md) | Copies below two sites' low watermarks were not read, and could be freed unarchived |
 | [copies-wait-for-a-distant-mark](copies-wait-for-a-distant-mark.md) | After a long backlog, a store kept expired copies until a much later slot had expired too |
 | [corrected-time-leaves-expiry-ahead](corrected-time-leaves-expiry-ahead.md) | After a time that was ahead had been corrected, every new recording was deleted at once |
+| [counters-that-restart-make-gaps](counters-that-restart-make-gaps.md) | Continuity counters that restarted from other than 0 made gaps |
 | [cpix-rules-and-times-misread](cpix-rules-and-times-misread.md) | A CPIX file's rules and times were misread |
 | [cpix-signatures-unchecked](cpix-signatures-unchecked.md) | A CPIX file's signatures were not checked |
 | [crashed-encoders-backlog-is-given-up](crashed-encoders-backlog-is-given-up.md) | An encoder that crashed while it sent its backlog lost the rest of it |
@@ -554,6 +552,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [log-pipe-ends-or-stops-node](log-pipe-ends-or-stops-node.md) | A closed log pipe ended every node, and a full one took a packager off air |
 | [log-test-starved-at-its-start](log-test-starved-at-its-start.md) | The test of quiet logs failed on a machine that was starved |
 | [lone-give-up-outlives-live](lone-give-up-outlives-live.md) | One store's giving up on a live slot made it a gap once it was old, while the only site that had it was down |
+| [lone-second-copy-stays-doubted](lone-second-copy-stays-doubted.md) | A late copy could stay doubted if its first store was lost before the verdict |
 | [lone-stray-init-sets-slate](lone-stray-init-sets-slate.md) | A stray init segment sets the format of opening slates, unless two sites have sent another |
 | [lone-subtitles-given-up](lone-subtitles-given-up.md) | A slot of subtitles that one site alone had was lost if that site was slow to offer it, or died first |
 | [long-cut-loses-all](long-cut-loses-all.md) | Encoders that were cut off for over three minutes lost the whole outage, and not only what they had dropped |
@@ -720,6 +719,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [proxy-refuses-unarchived-match](proxy-refuses-unarchived-match.md) | A proxy refused an ended match that the archives had not finished |
 | [push-cut-by-a-restart-loses-its-end](push-cut-by-a-restart-loses-its-end.md) | A push that ended while all encoders restarted lost its last segment |
 | [push-in-an-election-loses-its-start](push-in-an-election-loses-its-start.md) | An event lost the start of a push that came while the control log had no leader |
+| [push-replaced-before-its-anchor](push-replaced-before-its-anchor.md) | Pushes that waited for an anchor could lose pictures |
 | [pushed-bookings-stop-the-api](pushed-bookings-stop-the-api.md) | A season of pushed bookings took the API away |
 | [put-back-after-disks-replaced](put-back-after-disks-replaced.md) | A removed channel that was put back after all three of its stores' disks were replaced answered 503 until `recover` was run |
 | [put-back-skips-notice](put-back-skips-notice.md) | A channel that was put back without its hold or retention was deleted at once, in every region |
@@ -839,6 +839,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [restored-stores-take-the-log-back](restored-stores-take-the-log-back.md) | Stores that were restored from snapshots took the control log back |
 | [retention-unlinks-a-folder](retention-unlinks-a-folder.md) | Retention removed the link to a folder that had been moved, with nine younger objects behind it |
 | [retried-refusal-stalls-channel](retried-refusal-stalls-channel.md) | An encoder that kept retrying a refused segment stalled every rendition |
+| [return-costs-more-than-a-loss](return-costs-more-than-a-loss.md) | On busy stores, a site's return delays live more than its loss did |
 | [return-from-off-air-lengthens-a-break](return-from-off-air-lengthens-a-break.md) | The return cue of a stalled input that had left the air lengthened a break |
 | [returning-slow-site-stalls-healthy-pair](returning-slow-site-stalls-healthy-pair.md) | A site with a thin link stalled a healthy pair for up to 20 s when its store restarted |
 | [returning-sound-waits-for-a-keyframe](returning-sound-waits-for-a-keyframe.md) | Sound that came back stayed off air until the next keyframe, however far off |
@@ -882,12 +883,14 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [segments-after-part-takeover](segments-after-part-takeover.md) | After another site filled in one part, later segments and clips did not decode |
 | [segments-beside-a-break-are-lost](segments-beside-a-break-are-lost.md) | The segments beside a long hole, a dead uplink or the end of two uplinks were lost or silent |
 | [sender-exhausts-a-gateways-memory](sender-exhausts-a-gateways-memory.md) | One sender could exhaust an encoder's memory |
+| [shaka-advice-leaves-too-little](shaka-advice-leaves-too-little.md) | With the advised settings, Shaka could play parts with a quarter of a second in hand |
 | [shared-units-make-a-false-hole](shared-units-make-a-false-hole.md) | A shorter reorder delay was taken for a loss if pictures shared PES packets |
 | [short-copy-gives-slot-up](short-copy-gives-slot-up.md) | A slot became a gap at once after short copies, though a complete one followed inside the deadline |
 | [short-copy-gives-up-backlog](short-copy-gives-up-backlog.md) | A short copy in an encoder's backlog turned the whole ones behind it into gaps |
 | [short-copy-outruns-the-fill](short-copy-outruns-the-fill.md) | A slot that the backup filled was often a gap in its sound, and sometimes in every track |
 | [short-loss-of-sound-not-filled](short-loss-of-sound-not-filled.md) | A short loss of sound alone was a gap, though the backup had the slot |
 | [short-retention-counts-as-archive](short-retention-counts-as-archive.md) | A region with a short retention counted as one of two archives, so older slots were soon in one place |
+| [short-vendor-sei-stops-hevc](short-vendor-sei-stops-hevc.md) | An HEVC feed with a short SEI message of its own did not air |
 | [shorter-retention-skips-notice](shorter-retention-skips-notice.md) | A mistyped retention lost recordings at once, and other regions answered 410, though it was to wait a day |
 | [sick-archive-fails-rewinds](sick-archive-fails-rewinds.md) | A hung or slow archive, a silent region or one SlowDown failed rewinds |
 | [silent-source-pauses-live](silent-source-pauses-live.md) | A silent source pauses live, if its outside encoders stay connected and say nothing |
@@ -917,6 +920,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [slow-reads-hold-the-window](slow-reads-hold-the-window.md) | A site whose reads were slow, but did not fail, kept a healthy pair late after an outage |
 | [slow-resend-given-up](slow-resend-given-up.md) | After an outage of all stores, a slot that only a slower encoder resent became a gap |
 | [slow-site-restart-loses-subtitles](slow-site-restart-loses-subtitles.md) | A slow site's subtitles were taken for late just after its store restarted |
+| [slow-store-strands-a-moved-slots-upload](slow-store-strands-a-moved-slots-upload.md) | A move off a slow store could make a gap of a segment that its site had |
 | [slow-subtitle-backlog-given-up](slow-subtitle-backlog-given-up.md) | A backlog of subtitles that is resent slowly can be given up |
 | [slow-syncs-at-the-only-fed-site](slow-syncs-at-the-only-fed-site.md) | Slow syncs made gaps if only one site was fed |
 | [slow-viewer-reset](slow-viewer-reset.md) | A viewer that read slowly and steadily was reset as stalled |
