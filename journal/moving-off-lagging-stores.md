@@ -18,8 +18,10 @@ Times are seconds from the start of the starving. The first row is from three ea
 | The store reports its own backlog at once. No notice, and no inquiry | 4.1 | 5.2 | After the starving, at 39.5 | 3,320 | 42 |
 | It hears proposals ahead of its other messages, and its ballot is not outbid | 4.1 | 5.9 | 10.8 | 2,365 | 32 |
 | Its peers report the late slots, and its successor begins at the seal | 2.4 | 2.7 | 4.2 to 7.0 | 144 | 11.6 |
+| The sound store seals and promises unasked, so the slow one has one write to make. Two runs | 1.6; 2.6 | 2.0; 3.0 | 3.1 to 5.8; 4.0 to 4.6 | 116; 236 | 13.5; 12.0 |
 
-The last row's build also has that day's cheaper links and logs, so its gain is not all the move's.
+The last two rows' builds also have that day's cheaper links and logs, so their gain is not all the move's. The unasked promise cut the time from a commit to its decision from 1.5 to 2.8 s to 1.0 to 1.6 s, and bad slots by less than runs differ.
+It is the only change to what a store may promise. The model search has it, and a second reader, a model, found no fault with its safety. That reader showed that ordinary seeds almost never reach it, and played about 900 seeds of a build that invites for every move.
 
 **A quick commit alone made matters worse.** The store sealed, and then could not finish the ballot. Each link needed a turn at the lock for each envelope, so the proposals were many seconds down the socket.
 Each side also took the other for not live, since its echo was old, and stopped sending them. And the sound store outbid the ballot each second, which voided what was on its way.

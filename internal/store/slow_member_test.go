@@ -42,27 +42,46 @@ func (r *trio) lagOn(a, b *host, d time.Duration) (news int) {
 	return news
 }
 
-func TestASlowMemberIsReplacedAheadOfItsBacklogAndKeepsNoSlotBeyondTheSeal(t *testing.T) {
+func TestASlowMemberIsReplacedWithOneWriteAheadOfItsBacklogAndItsPlan(t *testing.T) {
 	r, a, b := withSlowA(t, true)
 	r.lagOn(a, b, time.Second)
 	r.assignStore(config.Assignment{From: r.now.Wall, Store: "a2"})
-	a.Reconfigure(r.cluster, r.now)
-	voters := b.channels[r.ch.ID()].voters
-	before, sealedBy := voters.VoterSets().Last(), r.ch.SlotAt(r.now.Wall.Add(3*time.Second))+1
-	for range 2 {
-		r.lagOn(a, b, 3*time.Second) // in which neither may outbid the ballot that is on its way
-		for _, sealed := range r.sent[:len(r.sent)/2] {
-			e, err := OpenEnvelope("b", sealed)
-			r.check(err)
-			a.HearAhead(e, r.now)
-		}
-		r.sent = nil
-		a.Flush(r.now)
+	r.lagOn(a, b, time.Second)
+	sealedBy, voters := r.ch.SlotAt(r.now.Wall)+1, b.channels[r.ch.ID()].voters
+	r.lagOn(a, b, 4*time.Second) // in which b must not outbid the ballot that is on its way
+	before, writes := voters.VoterSets().Last(), a.counters.Writes
+	for _, sealed := range r.sent[:len(r.sent)/2] {
+		e, err := OpenEnvelope("b", sealed)
+		r.check(err)
+		a.HearAhead(e, r.now)
 	}
+	a.Flush(r.now)
 	r.run(TickEvery)
 	next := voters.VoterSets().Last()
-	if next.Number != before.Number+1 || next.Members[0].Store != config.NameID("a2") || next.From > sealedBy {
-		t.Errorf("the voters are %+v; a sealed by slot %d", next, sealedBy)
+	if next.Number != before.Number+1 || next.Members[0].Store != config.NameID("a2") || a.counters.Writes != writes+1 {
+		t.Fatalf("after %d writes of a's, the voters are %+v", a.counters.Writes-writes, next)
+	}
+	if next.From > sealedBy {
+		t.Errorf("a keeps the slots below %d, though b sealed by %d", next.From, sealedBy)
+	}
+}
+
+func TestNoMemberSealsAloneForAMoveThatIsNotPressing(t *testing.T) {
+	for name, c := range map[string]struct {
+		notice time.Duration
+		story  func(r *trio, a *host)
+	}{
+		"it has notice":                    {4 * time.Second, func(*trio, *host) {}},
+		"the slow member has a later plan": {0, func(r *trio, a *host) { a.Store.cluster = &config.Cluster{Edition: r.cluster.Edition + 9} }},
+	} {
+		r, a, b := withSlowA(t, true)
+		r.lagOn(a, b, time.Second)
+		c.story(r, a)
+		r.lagOn(a, b, policy.HoldupEvery)
+		r.assignStore(config.Assignment{From: r.now.Wall.Add(c.notice), Store: "a2"})
+		if r.lagOn(a, b, 1500*time.Millisecond); !b.channels[r.ch.ID()].voters.Stays() {
+			t.Errorf("b has sealed, though %s", name)
+		}
 	}
 }
 

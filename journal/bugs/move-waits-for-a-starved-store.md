@@ -6,7 +6,8 @@
 
 **Cause,** from the code. The next voter set needs two of the old three. With a site away, one is the starved store, where those messages wait behind its backlog.
 
-**Fixed in part.** Those messages [now go ahead of the backlog](../moving-off-lagging-stores.md), and the move asks for no `/status`. In that drill, the new voters were decided 1.5 to 4.3 s after the commit.
-The store still has two writes to make, and at 12 times the work that it can do, each takes it 8 s in the simulator.
+**Fixed in part.** Those messages [now go ahead of the backlog](../moving-off-lagging-stores.md), and the move asks for no `/status`. In that drill, the new voters were decided 1.0 to 1.6 s after the commit.
+The store still has one write to make. At 12 times the work that it can do, that takes it 8 s in the simulator, and 4 of 12 seeds are not moved in 30 s.
+In the one run that was traced, the sound store gave its ballot up while the starved one was silent.
 
 **Test.** `TestAMoveOffAStarvedStoreTakesEffectWhileASiteIsAway` is marked.

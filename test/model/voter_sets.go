@@ -159,6 +159,12 @@ func (m voterSets) reconfigurationMoves(s *voterSetsState, me int, step func(str
 		r.Prepare(outcome.Site(site), int64(s.decided[l.voterSet].from), m.reach(l))
 		step("prepares", func(s *voterSetsState) { s.incarnations[me].keep(r) })
 	}
+	for leader := range m.Leaders {
+		if r := l.record(); leader != me/2 {
+			r.Invite(outcome.Site(leader), int64(s.decided[l.voterSet].from), m.reach(l))
+			step(fmt.Sprintf("invites %c", 'a'+leader), func(s *voterSetsState) { s.incarnations[me].keep(r) })
+		}
+	}
 	if m.HeldUp && l.promised != 0 && s.heldUp.promised == 0 {
 		step("sends a motion that is held up", func(s *voterSetsState) { s.heldUp = l.proposal; s.heldUp.sender = uint8(me) })
 	}

@@ -74,7 +74,7 @@ func TestLiveStaysOnTimeAsAStoreIsStarvedWhileASiteIsAway(t *testing.T) {
 func TestAMoveOffAStarvedStoreTakesEffectWhileASiteIsAway(t *testing.T) {
 	t.Parallel()
 	marked := openbug.Expect(t, "move-waits-for-a-starved-store", "has not taken effect")
-	playMarked(t, func(w *world) {
+	story := func(w *world) {
 		m := starveBesideASpare(w, 35)
 		if w.until(func() bool { return len(m.made) > 0 }); len(m.made) == 0 {
 			t.Fatal("no channel is moved")
@@ -85,7 +85,12 @@ func TestAMoveOffAStarvedStoreTakesEffectWhileASiteIsAway(t *testing.T) {
 		if w.runFor(2 * votersWithin); !slices.ContainsFunc(taker.core.Status(taker.instant()).Channels, hasNewVoters) {
 			marked.Errorf("the move of %s has not taken effect after %v", move.Channel, 2*votersWithin)
 		}
-	})
+	}
+	for seed := range uint64(8) { // it shows in about a third
+		if r := play(seed, nil, story); r.Violation != nil {
+			t.Error(r.Violation)
+		}
+	}
 }
 
 // The sites are cut off from each other, and fill their disks up to the reserve. Other files then take that, which leaves under four spans.

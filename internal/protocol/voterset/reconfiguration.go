@@ -46,6 +46,14 @@ func (r *Record) Prepare(me outcome.Site, from timeline.Slot, reach Reach) {
 	r.promise(Ballot((r.Promised.Round()+1)*outcome.Sites)+Ballot(me), from, reach)
 }
 
+// Invite promises a peer's first ballot before that peer has started it. The peer can then promise and vote in one write.
+// It does nothing once the member has sealed. A promise only ever forbids, and the ballot still has one leader, which votes in it once.
+func (r *Record) Invite(leader outcome.Site, from timeline.Slot, reach Reach) {
+	if !r.Sealed() {
+		r.promise(outcome.Sites+Ballot(leader), from, reach)
+	}
+}
+
 // Follow promises a peer's ballot, if that is the highest.
 func (r *Record) Follow(peer Record, reach Reach) {
 	if peer.Promised > r.Promised {

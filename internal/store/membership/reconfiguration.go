@@ -60,6 +60,7 @@ func (ch *Channel) PursueReconfiguration() Actions {
 		if ch.outlastsBallot() && slices.ContainsFunc(peers[:], reachable) {
 			ch.prepare(mine.Seal)
 		}
+		ch.sealForSlowMember()
 		ch.tellProposal()
 		ch.invite()
 	}
@@ -190,6 +191,7 @@ func (ch *Channel) hearJoin(p *health.Peer, m *wire.Join) {
 	}
 	news := j.Member != asker
 	if *j = (joiner{asker, ch.Clock.Now.Mono}); news && ch.Self.Started() && ch.sitsOn(last) {
+		ch.sealForSlowMember()
 		ch.tellProposal()
 	}
 }
@@ -217,6 +219,9 @@ func (ch *Channel) hearProposal(sender *health.Peer, m *wire.Proposal) {
 	before, wish := *mine, ch.wish()
 	if outdated && sender == p {
 		ch.Tell(p, &wire.Proposal{VoterSet: last.Number, Record: *mine, Wish: wish, Blackouts: ch.Blackouts})
+	}
+	if !mine.Sealed() && m.Record.Sealed() && m.Record.Promised.Leader() == ch.Site {
+		wish.Sites[ch.Site] = m.Wish.Sites[ch.Site] // see sealForSlowMember
 	}
 	wished, changes := last.Agree(&wish, &m.Wish)
 	if ch.ally = nil; changes && !wished.IsEnd() && wished.Members != last.Members {
