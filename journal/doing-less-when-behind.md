@@ -44,10 +44,11 @@ The simulator has no lock, so the first change does not show. No run had a bad s
 | The receiver's own copy | 928 | 1,412 | 2,157 | 24 |
 | Streams | 752 | 1,447 | 2,369 | 20 |
 | The peer's copy | 738 | 1,334 | 1,923 | 22 |
+| As it was kept | 747 | 1,340 | 1,911 | 14 |
 | Before, with stores that have next to no work | 683 | 961 | 1,600 | 1,256 |
 
 **Waiting alone made the tail worse.** The ballot had at least let the sound store's copy pass the slow store's uploads. The gain comes from taking work away.
-These rows had the first form of the measure. With all sites up and four seeds, the first five changes took the p99.9 from 713 to 544 ms, and ballots from 313 to 45. Standing aside after two late half-seconds of five, and not three, gave 1,326 for 1,447. It was not kept, since one stall could then change pictures.
+The rows above the last two had the first form of the measure. With all sites up and four seeds, the first five changes took the p99.9 from 713 to 544 ms, and ballots from 313 to 45. Standing aside after two late half-seconds of five, and not three, gave 1,326 for 1,447. It was not kept, since one stall could then change pictures.
 
 On real processes, one store of 140 channels was starved for 22 s while a site was away, with nowhere to move them. It needed about 0.35 cores. These are single runs, side by side on a crowded machine, and the later build also has that day's other savings of the store.
 
@@ -57,6 +58,9 @@ On real processes, one store of 140 channels was starved for 22 s while a site w
 | 0.12 | 19,838; 24,384 | Hundreds in both | 1,684; 2,571 |
 
 In the first run the store never stood aside, since its peer's own waits were too noisy. So that gain is the lock's and the slack's.
+
+With 300 channels, a second store to move to, and 0.08 cores for 36 s, the worst lag was 39 s before and 29 s with all of that day's changes. There were 3,401 and 2,203 bad slots, in one run each, and 9 and 18% of the machine's time was stolen.
+The judge called five of the later ones unsaved. For three, the starved store's site gave no answer. The other two were not traced.
 
 ## What stands in the way
 
