@@ -66,8 +66,8 @@ var seiKinds = map[int]struct {
 	1:   {0, true},   // picture timing, which tells fields from frames
 	4:   {3, false},  // registered user data
 	5:   {16, false}, // unregistered user data
-	6:   {2, true},   // recovery point
-	129: {2, true},   // active parameter sets
+	6:   {1, true},   // recovery point
+	129: {1, true},   // active parameter sets
 	132: {1, true},   // the decoded picture's hash
 	137: {24, false}, // mastering display
 	144: {4, false},  // content light level

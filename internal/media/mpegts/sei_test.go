@@ -20,12 +20,14 @@ func usableOf(data []byte, isCopied bool) []byte {
 func TestFFmpegGetsNoSEIThatItMightRefuse(t *testing.T) {
 	timing, light, stop := []byte{1, 3, 0, 0, 3, 1}, []byte{144, 4, 3, 0xe8, 1, 0x90}, []byte{0x80}
 	short, vendors := []byte{5, 4, 'l', 'e', 'n', 's'}, append([]byte{5, 17}, "a UUID, and more."...)
+	recovery, activeSets := []byte{6, 1, 0xd0}, []byte{129, 1, 0x0f} // as x265 writes them
 	with := func(messages ...[]byte) []byte { return pictureAfter(slices.Concat(append(messages, stop)...)...) }
 	for name, c := range map[string]struct{ sent, decoded, copied []byte }{
 		"user data too short for its UUID": {with(short), hevcSlice, hevcSlice},
 		"that among others":                {with(timing, short, light), with(timing), with(timing, light)},
 		"whole user data":                  {with(vendors), hevcSlice, with(vendors)},
 		"a short light level":              {with([]byte{144, 1, 3}), hevcSlice, hevcSlice},
+		"whole ones of a single byte":      {with(activeSets, recovery), with(activeSets, recovery), with(activeSets, recovery)},
 		"timing alone":                     {with(timing), with(timing), with(timing)},
 	} {
 		if got := usableOf(c.sent, false); !bytes.Equal(got, c.decoded) {
