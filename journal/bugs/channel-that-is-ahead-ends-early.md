@@ -11,12 +11,12 @@ The record keeps the time that was asked for, so the lead counts once. An end "a
 
 Having the voters move the end would need no quorum of the log. But every encoder and packager goes by the plan's end, and it would change what a store votes for.
 
-**Cost.** The cluster changes a channel's `end`, so `apply` then reports that key as drift. If the feed wins its lead back after that, the channel runs on by as much, and shows the start of any next booking that has the same stream key.
+**Cost.** The cluster changes a channel's `end`, so `apply` then reports that key as drift. If the feed wins its lead back after that, the channel [runs on by as much](extension-outlasts-its-lead.md).
 
 **What is left.** The end stays where it was if:
 
 - the lead is under 3 s or a segment, as drift and a copied track's usually are;
 - the feed catches up within about 8 s of the end by its new time, which is too late for an extension;
-- the log has no quorum, or the extension is refused, as it is when the next booking takes the same input.
+- the log has no quorum, or the extension [would reach the next booking](extension-airs-the-next-match.md) of the same input or stream key.
 
 **Tests.** `TestAChannelThatIsAheadRunsUntilTheClocksReachItsEnd` and `TestAnEndAtOnceIsNotPutOff` show the fix. `TestAChannelThatIsAheadAirsAllThatCameBeforeItsEnd` demands every picture of a channel that is extended, and is marked for one that is not.

@@ -74,8 +74,15 @@ func (s *Server) FollowInputs(ctx context.Context) error {
 // FollowLeads extends the channels that would end before the clocks have reached their ends.
 func (s *Server) FollowLeads(ctx context.Context) error {
 	edits := map[string]func(*draft.Draft) error{}
+	var starting []*config.Channel // gathered once a channel is due
 	s.eachBegun(func(room *load.Room, ch *config.Channel, _ state.Life) {
-		if draft.MayEndEarly(ch, room.Now()) {
+		if !draft.MayEndEarly(ch, room.Now()) {
+			return
+		}
+		if starting == nil {
+			starting = draft.StartingAround(room.Now(), room.Active)
+		}
+		if !slices.ContainsFunc(starting, func(next *config.Channel) bool { return draft.WouldRunInto(ch, next) }) {
 			edits[ch.Name] = func(d *draft.Draft) error { return d.PutOffEnd(ch.Name) }
 		}
 	})

@@ -30,6 +30,25 @@ func MayEndEarly(ch *config.Channel, now time.Time) bool {
 	return config.MinNotice < left && left <= leadCountsWithin
 }
 
+// StartingAround returns the channels that start near enough for one which MayEndEarly to run into them. It is never nil.
+func StartingAround(now time.Time, active map[string]*config.Channel) []*config.Channel {
+	starting := []*config.Channel{}
+	for _, ch := range active {
+		if ch.Feed != nil && ch.EarliestStart().Sub(now).Abs() < 3*leadCountsWithin {
+			starting = append(starting, ch)
+		}
+	}
+	return starting
+}
+
+// WouldRunInto reports whether PutOffEnd would take a channel into the next booking of its feed. The lead is won back while nobody
+// sends, so the channel would then air that booking's first pictures.
+func WouldRunInto(ch, next *config.Channel) bool {
+	end := ch.Start(ch.End)
+	follows := next.Start(next.First).After(ch.Start(ch.First)) && next.End > next.SlotFrom(end)
+	return follows && next.EarliestStart().Before(end.Add(ch.Ahead+ch.SegmentDuration())) && ch.SharesFeed(next)
+}
+
 // PutOffEnd has a channel run until the clocks reach the end that was asked for, unless it does so already.
 func (d *Draft) PutOffEnd(name string) error {
 	record, ch, err := d.parsed(name)
