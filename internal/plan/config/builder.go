@@ -30,7 +30,7 @@ func (b *Builder) WithChannels(channels []*Channel) *Cluster {
 	for _, given := range channels {
 		p := before[given]
 		if p == nil {
-			p = &placement{channel: new(*given), id: given.ID(), groups: given.Groups()}
+			p = newPlacement(new(*given))
 			b.ladders.share(p.channel)
 		}
 		ch := p.channel

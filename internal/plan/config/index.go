@@ -115,8 +115,9 @@ func (c *Cluster) newIndex(channels []*Channel) *index {
 		}
 	}
 	for _, ch := range channels {
-		x.channels[ch.ID()], x.placements[ch.ID()] = ch, &placement{channel: ch}
-		for _, name := range ch.Groups() {
+		p := newPlacement(ch)
+		x.channels[p.id], x.placements[p.id] = ch, p
+		for _, name := range p.groups {
 			g := join(name)
 			g.Channels = append(g.Channels, ch)
 		}

@@ -44,6 +44,10 @@ type placement struct {
 	tenures, lineage [outcome.Sites]Tenures
 }
 
+func newPlacement(ch *Channel) *placement {
+	return &placement{channel: ch, id: ch.ID(), groups: ch.Groups()}
+}
+
 // placementOf returns nil unless the cluster is placed, and has that very channel.
 func (c *Cluster) placementOf(ch *Channel) *placement {
 	if c.index == nil {
