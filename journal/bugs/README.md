@@ -17,6 +17,7 @@ Each entry says who found a bug, how it showed, its cause, the fix and its cost,
 | [drained-old-encoder-blocks-the-upgrade](drained-old-encoder-blocks-the-upgrade.md) | An encoder of 0.4.0 that is drained after the gate opens never finishes |
 | [dying-slot-is-late-beside-a-tiebreaker](dying-slot-is-late-beside-a-tiebreaker.md) | Beside a tiebreaker, the slot in which a site dies is later on narrow links |
 | [emptied-full-store-lends-nothing](emptied-full-store-lends-nothing.md) | A store that has lost its state and cannot write lends nothing |
+| [extension-outlasts-its-lead](extension-outlasts-its-lead.md) | A channel that was extended for its lead can air past its booked end |
 | [far-bookings-load-the-nodes](far-bookings-load-the-nodes.md) | Bookings that are months away load every node today |
 | [feed-keeps-the-time-from-before-a-correction](feed-keeps-the-time-from-before-a-correction.md) | A feed that is on air keeps its old time after `confirm-time` has put the clocks back |
 | [filtered-track-starts-a-live-period](filtered-track-starts-a-live-period.md) | A change of a track that an output leaves out starts a Period in its live MPD |
@@ -354,6 +355,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [export-of-a-lost-revision-refused](export-of-a-lost-revision-refused.md) | An export from shortly before a recovery was refused |
 | [export-refused-after-a-recovery](export-refused-after-a-recovery.md) | An export was refused after a recovery that had kept all of it |
 | [export-unreadable-after-a-removal](export-unreadable-after-a-removal.md) | Exports and the archives' cluster file were refused once an output or a key server had been removed |
+| [extension-airs-the-next-match](extension-airs-the-next-match.md) | A channel that was extended for its lead aired the next match |
 | [external-dropped-changes-slate](external-dropped-changes-slate.md) | Changing `external` on a channel gave its listed slates other bytes |
 | [failed-read-deletes-copy](failed-read-deletes-copy.md) | Six seconds of failing reads made the scrub delete intact copies |
 | [failed-read-discards-votes](failed-read-discards-votes.md) | One failed read of the votes log discarded the file, and the media that it named |
@@ -661,6 +663,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [older-member-reopens-live](older-member-reopens-live.md) | `/live/` can open again if it was closed during an upgrade |
 | [older-packager-serves-other-bytes](older-packager-serves-other-bytes.md) | A packager of `1de96a6f` behind upgraded stores serves other bytes at some URLs |
 | [one-apply-undoes-the-next](one-apply-undoes-the-next.md) | One `apply` undid the next, and a file that was "taken back" came into force |
+| [one-byte-sei-is-stripped](one-byte-sei-is-stripped.md) | A copied HEVC track lost its recovery points and active parameter sets |
 | [one-channel-holds-back-archiving](one-channel-holds-back-archiving.md) | A channel with no input, or one dead packager, kept every match from being archived |
 | [one-hole-ends-a-repair](one-hole-ends-a-repair.md) | After one hole or read error, `repair` and the refill skipped what another region had whole |
 | [one-init-segment-for-ever](one-init-segment-for-ever.md) | A track's first init segment was final, so a restarted encoder or a wrong first one made gaps for good |
