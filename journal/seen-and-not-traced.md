@@ -61,3 +61,14 @@ Three ran at once on four cores, and their recorder stood still for seconds at a
 | What was seen | What is known |
 |---|---|
 | With parts, a stalling host and a slow disk, 24 channels fell 24 to 96 s behind in five drills of five, with no gap. Connections through the relays rose about tenfold. | The cores were saturated where that was measured. One of the five ran a build from before stripes and the straight path. Without parts, the same faults and a site's loss gave no bad slot. In one run, fetches between healthy stores timed out first, and each new connection costs a handshake. |
+
+## Seen on crowded cores, after stores learned to be behind
+
+A model that wrote none of [those changes](doing-less-when-behind.md) read these logs and the code, and ran none of the tests again.
+It found no wait that those changes leave without a bound. The rule for gaps reads neither how far a store is behind nor its slack. Slack lengthens a route's wait up to the 2 s that overload already gave it, a spare copy's by a segment, and a fetch's silence up to 5 s.
+
+| What was seen | What is known | What is not |
+|---|---|---|
+| Under the race detector, five tests of `storenode` gave up after 30 s. Two waited for a gap. | Their encoders fall silent, and no store gives a silent encoder up while no two stores keep up. That rule is older, and has no limit. Their progress reports list no pending copy, so a short copy cannot have made a store read as behind. Three stores took up to 6 s to start. The package passed under the detector on cores of its own. On the shared ones, the build before also failed one of the five, whose gap came only after about 20 s. | That the stores were overloaded throughout, since they do not log it. The other three wait for what overload also withholds or slows: a vote with no encoder, a slot that needs no spare copy, and the removal of damaged files. They were not traced further. |
+| `partition-whole` had 200 bad slots and `tiebreaker` 73, as eight drills shared eight cores. | The printed examples went bad in the same ten seconds of the clock, when up to 30% of the machine's time was stolen. In both, a packager's link timed out with no fault on it. In one, all three stores also timed out handshakes, and a member found its disk slow. A third drill's worst lag, 3.7 s, fell in those seconds too. | Whether the build before would have passed. One slot was called unsaved while two sites gave the judge no answer. A store that has just had a long wait gives a stalled fetch 5 s in place of 1, which may have added to the lag. |
+| At idle priority under a load of 280, a test of `packager/web` read the header line `Co`. | Its connections have a deadline of 20 s, and it failed after 21.3 s. Go's `bufio.Reader.ReadLine` returns the start of a line with no error when a read fails, so the deadline shows as a malformed header. Three other tests of that run met the same deadline. | The bytes were not kept. |
