@@ -45,8 +45,14 @@ func (s *Store) countHoldup(p *health.Peer) (count health.Holdup) {
 func (ch *channel) needs(p *health.Peer, n timeline.Slot) bool {
 	m := ch.MembershipAt(n)
 	third := m.Peers[ch.Site.Third(p.Site)]
+	if onlySeemsToLag(p) && onlySeemsToLag(third) {
+		return false // the queue is likely on this store's own link, and those two decide the slot on time
+	}
 	return m.Member && m.Peers[p.Site] == p && (!third.Live() || third.Lags())
 }
+
+// onlySeemsToLag reports whether a peer's answers come late, though it says that it keeps up. p may be nil.
+func onlySeemsToLag(p *health.Peer) bool { return p.Lags() && p.Behind < policy.Lagging }
 
 // Holdups returns the stores of other sites that keep making this one's live slots late, by name.
 func (s *Store) Holdups() map[string]health.Holdup {

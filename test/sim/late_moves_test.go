@@ -77,3 +77,30 @@ func TestAMoveOffAStarvedStoreKeepsEveryPromise(t *testing.T) {
 		t.Errorf("that is too few of %d", *lateMoveSeeds)
 	}
 }
+
+// All that the other two sites send to one site waits in a queue. Its store then hears of every slot late, though those two decide them on time.
+func TestAStoreBehindAQueueMovesNoChannelOffItsPeers(t *testing.T) {
+	for _, queue := range []time.Duration{1300 * ms, 3 * time.Second} {
+		t.Run(queue.String(), func(t *testing.T) {
+			t.Parallel()
+			r := play(0, nil, func(w *world) {
+				buildChannels(w, 4, 0, 1, func(_ *world, c *config.Cluster) {
+					for site := range outcome.Site(2) {
+						name := fmt.Sprint("spare", site)
+						c.Sites[site].Stores = append(c.Sites[site].Stores, config.Store{Name: name, Address: name + ":1", Site: site})
+					}
+				})
+				m := w.startMending()
+				w.runFor(2 * mend.FailedAfter)
+				w.net[0][2].delay += queue
+				w.net[1][2].delay += queue
+				if w.runFor(15 * time.Second); len(m.made) > 0 {
+					t.Errorf("there are %d moves, and the first is %+v", len(m.made), m.made[0])
+				}
+			})
+			if r.Violation != nil {
+				t.Error(r.Violation)
+			}
+		})
+	}
+}
