@@ -728,6 +728,7 @@ Each entry argues that it cannot be avoided, and says what that argument rests o
 | [put-back-skips-notice](put-back-skips-notice.md) | A channel that was put back without its hold or retention was deleted at once, in every region |
 | [put-back-with-another-slate](put-back-with-another-slate.md) | A removed channel could be put back with another `slate`, which changed its recording's entries |
 | [question-not-relayed-to-deaf-store](question-not-relayed-to-deaf-store.md) | With one site down, viewers waited over a second when a packager's messages stopped reaching another |
+| [queue-on-a-link-moves-sound-peers](queue-on-a-link-moves-sound-peers.md) | A store behind a queue on its own link had channels moved off its sound peers |
 | [queued-call-hides-no-quorum](queued-call-hides-no-quorum.md) | With no quorum, a call that carries a whole plan got 429, or its 503 after up to 9 s |
 | [quick-reconnect-loses-pictures](quick-reconnect-loses-pictures.md) | A sender that was back within a segment lost the rest of it |
 | [quorum-check-dials-an-old-address](quorum-check-dials-an-old-address.md) | A change of address was refused for a quorum that it would not have cost |

@@ -9,3 +9,11 @@
 **Cost.** A site that missed a jump waits for that before it encodes what it has kept.
 
 **Test.** `TestAnAnchorFromBeforeAJumpDoesNotFitByChance`.
+
+## A second form
+
+A change to the stores' timing gave that test's seed another course, in which it failed. The source jumped twice, 1.8 s apart, and the second jump went back by about as much. So both time bases began at the same timestamp.
+A store that had just restarted misjudged the channel's time by 0.8 s. The first anchor then missed by 0.93 s, and a miss of up to 1 s was accepted if the two began alike.
+
+The least jump is 1 s, so a miss of over half that may be nearer to another time base. Such a site now needs the same evidence as one whose time base began elsewhere.
+One of 400 storms failed before this change, and none after it. A store that misjudges the time by more than the jump, less half a second, can still be misled.

@@ -174,7 +174,7 @@ func (v *Voter) seekSeries(i Input, stamps stamping, s *Scene) (unsure bool) {
 		in.contradicted, in.contradictedAt, in.declare = true, s.Now, nil
 	case beganAlike && (in.former == last.Series && in.Join.overlaps(anchor, s) || in.isForReplaced(last)) && !v.isContradicted(i, s):
 		// The sender before was so brief that this one's timestamps nearly fit.
-	case resumes, isNear && beganAlike, miss <= leastJump/2 && !justJumped:
+	case resumes, miss <= leastJump/2 && (beganAlike || !justJumped): // a greater miss may be nearer to another time base, which can begin alike
 		in.series = last.Series
 	case beganAlike && in.placedSeries != last.Series && v.mayBeMoved(i, anchor, s):
 		in.series = last.Series
