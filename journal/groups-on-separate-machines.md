@@ -152,9 +152,20 @@ Our guess was wrong. Half as many channels left a lock as busy, since the time f
 
 ### The last runs
 
-Four runs of `058e4844` followed each other on one set of machines. [The manual](../docs/performance.md#friday-night) has their figures, and [another entry](where-the-time-goes.md#the-second-table-058e4844) the phases.
+Four runs of `058e4844` followed each other on one set of machines. Their figures are below, and [another entry](where-the-time-goes.md#the-second-table-058e4844) the phases.
 The seeds were 873998181, 873656641, 498742560 and 567447024. No socket dropped a datagram, but the machines' devices dropped 51,311, 1,433, 1,875 and 9,056 packets. The judge excused no gap for the source.
 The run of `e02d4419` before them had 133,749 bad slots, on machines that lost somewhat more time to their hosts. Sixteen of those were reported as unsaved, in the second in which the rig stopped the stores; it now stops them later.
+
+| | Target | Ashford lost | Brennan Point lost | Coralline lost | Brennan Point lost, one epoch |
+|---|---|---|---|---|---|
+| Bad slots, of 1.4 million watched | None | 635 | 5 | 10,784 | 92 |
+| Avoidable gaps among them; the rest were late or refused | None | 0 | 0 | 1 | 0 |
+| Bookings refused, of 1,000 | None | 462 | 136 | 763 | 67 |
+| Lag with no site lost: median; p99.9, ms | | 165; 839 | 158; 503 | 158; 631 | 232; 871 |
+| From the loss until 10 s after the return: p99.9; worst, ms | 500; 1,000 | 7,570; 19,796 | 1,752; 6,995 | 81,627; 88,732 | 3,660; 8,188 |
+| Slowest gap to be listed, s | 5 | 3.4 | 3.2 | 3.3 | 3.4 |
+| Cores of stores; packagers | 110 in all | 87; 102 | 82; 99 | 84; 103 | 76; 101 |
+| The dead store's channels have three voters again, s | 15 | 19 | 14 | Not within the run | 23 |
 
 1. **Bookings.** Until 80 to 100 s, the members sent about 200 MB a second of channels' records, and the leader took 2.2 to 2.6 cores, two thirds of it for that. Afterwards, 17 changes a second needed 2 to 20 MB. Bookings waited up to 18 s, past their start.
    At a cluster's start, the leader proposed one claim of a region's archive for each packager that it had heard, and each claim makes every store and packager fetch its whole share. That would be up to 160 claims of 280 MB each, which fits.

@@ -55,7 +55,7 @@ So the work is to move less and to better takers, to keep a full store from doin
 ## The second table: `058e4844`
 
 Stores now [shed channels by their lock's time](overworked-stores.md), slow hosts are left less readily, and [some chores are cheaper](work-that-grows-with-the-cluster.md). The machines were others, and lost a little less time: 9% at the median, and 21% for one in ten. So the gain is not the changes' alone.
-This is the run that lost the same site, which was also **the best of four.** [The manual](../docs/performance.md#friday-night) has them all.
+This is the run that lost the same site, which was also **the best of four.** [Another entry](groups-on-separate-machines.md#the-last-runs) has them all, and [a later one](tail-at-full-size.md) the next tables.
 
 | | No site lost, 5 to 68 s | Brennan Point away, 60 s | 30 s from its return |
 |---|---|---|---|
