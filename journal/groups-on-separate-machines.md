@@ -152,7 +152,7 @@ Our guess was wrong. Half as many channels left a lock as busy, since the time f
 
 ### The last runs
 
-Four runs of `058e4844` followed each other on one set of machines. Their figures are below, and [another entry](where-the-time-goes.md#the-second-table-058e4844) the phases.
+Four runs of `058e4844` followed each other on one set of machines. Their figures are below, and [another entry](where-the-time-goes.md#the-second-table-058e4844) has the phases.
 The seeds were 873998181, 873656641, 498742560 and 567447024. No socket dropped a datagram, but the machines' devices dropped 51,311, 1,433, 1,875 and 9,056 packets. The judge excused no gap for the source.
 The run of `e02d4419` before them had 133,749 bad slots, on machines that lost somewhat more time to their hosts. Sixteen of those were reported as unsaved, in the second in which the rig stopped the stores; it now stops them later.
 
