@@ -47,6 +47,9 @@ Three drills have [a mark](bugs/slow-start-spends-the-margin.md) that matches on
 Three tests of a store's first start now ask again whether an unused store is new. On starved cores no member answered in 2 s, and the store rightly counted as in use.
 A second reader found them as strict, but that a member which wrongly answers "in use" for under a minute would pass.
 
+`TestOnlyStoresAndPackagersBringTakedownsFromAFork` failed once beside the other unit tests, when its member answered that it had no quorum just after it had had one. Why it lost that was not logged.
+The test now asks again after that one answer, as a follower does. What it demands of the takedowns is unchanged. This has had no second reader.
+
 ## Changed to give the browser tests room
 
 No limit was changed. [The journal](room-for-real-time-tests.md) has the reasons.

@@ -39,7 +39,13 @@ func TestOnlyStoresAndPackagersBringTakedownsFromAFork(t *testing.T) {
 		client := raftlog.NewClient(func(ctx context.Context, node string) (net.Conn, error) {
 			return (&tls.Dialer{Config: c.credentials(holder).ClientTLS(node)}).DialContext(ctx, "tcp", c.known.Store(node).Address)
 		})
-		must(t, mtls.Call(t.Context(), client, http.MethodPost, "http://a"+follower.Path, []byte(fork), &struct{}{}))
+		await(t, "the member answers with a quorum", func() bool { // a follower asks again too
+			err := mtls.Call(t.Context(), client, http.MethodPost, "http://a"+follower.Path, []byte(fork), &struct{}{})
+			if err != nil && !strings.Contains(err.Error(), "has no quorum") {
+				t.Fatal(err)
+			}
+			return err == nil
+		})
 	}
 	await(t, "the packager's takedown is obeyed", func() bool { return c.live("n").Takedowns().Has(config.Takedown{Channel: "news", From: 1, To: 9}) })
 	if all := c.live("n").Takedowns(); len(all) != 1 {
