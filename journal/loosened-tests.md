@@ -48,7 +48,7 @@ Three tests of a store's first start now ask again whether an unused store is ne
 A second reader found them as strict, but that a member which wrongly answers "in use" for under a minute would pass.
 
 `TestOnlyStoresAndPackagersBringTakedownsFromAFork` failed once beside the other unit tests, when its member answered that it had no quorum just after it had had one. Why it lost that was not logged.
-The test now asks again after that one answer, as a follower does. What it demands of the takedowns is unchanged. This has had no second reader.
+The test now asks again after that one answer, as a follower does. What it demands of the takedowns is unchanged. A second reader accepted that, though a member that wrongly loses its quorum for under a minute would pass.
 
 ## Changed to give the browser tests room
 

@@ -17,3 +17,4 @@ A store that had just restarted misjudged the channel's time by 0.8 s. The first
 
 The least jump is 1 s, so a miss of over half that may be nearer to another time base. Such a site now needs the same evidence as one whose time base began elsewhere.
 One of 400 storms failed before this change, and none after it. A store that misjudges the time by more than the jump, less half a second, can still be misled.
+A second reading adds that a site with no peer for 5 s, or whose anchor may have been moved, still takes a loose fit. A site that must wait for evidence is placed up to 5 s later.

@@ -12,3 +12,5 @@ The leader acts on one store's word. Such a queue is rightly no part of how far 
 **What is left.** While a site is away, a queue on the one link that is left still has each end name the other, and a move does not shorten it.
 
 **Test.** `TestAStoreBehindAQueueMovesNoChannelOffItsPeers`.
+
+A second reading adds that two peers which are both late for a reason that they do not count, such as queues on their own way out, are not named either.
